@@ -13,7 +13,7 @@ use clap::Parser;
 use muster_lab::record::{capture_time, next_sequence};
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Options, Sim};
-use muster_node::{CallId, FRAME_PERIOD, Frame, Time};
+use muster_node::{BranchId, FRAME_PERIOD, Frame, Time};
 use muster_voice::file::{Reader, Writer};
 use muster_voice::{BLOCK, Ears, FRAME, Mouth, RATE, Reception};
 
@@ -97,7 +97,7 @@ fn encode(said: &[f32], rungs: &[(u32, usize)]) -> BTreeMap<u32, Frame> {
             .iter()
             .rfind(|(from, _)| *from <= number)
             .inspect(|(_, bytes)| mouth.set_rung(*bytes));
-        mouth.capture(at, at, samples, Some(CallId([0; 16])))
+        mouth.capture(at, at, samples, Some(BranchId([0; 16])))
     });
     spoken.map(|it| (it.frame.sequence, it.frame)).collect()
 }

@@ -62,8 +62,8 @@ impl Examination<'_> {
             [&named[..], &self.given.concat(), &typed, &nearby, &met, &relied_on].concat();
         all.sort();
         all.dedup();
-        let call = self.ticket.as_ref().map(Ticket::call);
-        let targets: Vec<_> = all.into_iter().map(|address| (address, call)).collect();
+        let branch_id = self.ticket.as_ref().map(Ticket::branch_id);
+        let targets: Vec<_> = all.into_iter().map(|address| (address, branch_id)).collect();
         let from = self.listen.map(|listen| listen.ip());
         let (found, by_tcp) = std::thread::scope(|threads| {
             let by_tcp = threads.spawn(|| sound_out_tcp(from, &Vec::from_iter(may_carry)));
@@ -119,7 +119,7 @@ impl Examination<'_> {
         of(&given).iter().for_each(|one| check(address(one, true)));
         let also = of(&typed).into_iter().filter(|one| !given.contains(&one.address));
         also.for_each(|one| check(address(&one, false)));
-        if call.is_some() && (named.is_empty() || !of(&named).is_empty()) {
+        if branch_id.is_some() && (named.is_empty() || !of(&named).is_empty()) {
             check(ticket(&of(&named), &found));
         }
         size(&found).into_iter().for_each(&mut check);

@@ -64,14 +64,14 @@ fn spare_notes(path: &Path, card: &Card) -> Result<(), Failure> {
     let (board, records) = (store.peek_notes(me), store.load()?);
     let old = home.as_ref().ok().and_then(Home::card).map_or(&[][..], Card::channels);
     let is_lost = |held: &&Held| {
-        let origin = held.note.origin;
+        let call_id = held.note.call_id;
         let mut given_up = old.iter().filter(|it| !card.channels().contains(it));
         me != card.credential().device
             || given_up.any(|channel| {
-                let mut saved = records.iter().filter(|it| it.call.origin() == origin);
+                let mut saved = records.iter().filter(|it| it.branch_id.call_id() == call_id);
                 saved.any(|it| it.channel().is_some_and(|(_, it)| it == *channel))
                     || board
-                        .title(origin)
+                        .title(call_id)
                         .is_some_and(|(_, title)| title == channel.name().as_str())
             })
     };

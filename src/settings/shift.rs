@@ -37,7 +37,7 @@ fn has_own_alert(home: &Path) -> Result<bool, Failure> {
     let me = home.identity().device();
     let board = Store::new(home.calls()?).peek_notes(me);
     let mut own = board.all().filter(|it| it.is_standing_alert() && it.note.author == me);
-    Ok(own.any(|it| board.title(it.note.origin).is_some()))
+    Ok(own.any(|it| board.title(it.note.call_id).is_some()))
 }
 
 pub fn is_restarted() -> bool {

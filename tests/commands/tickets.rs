@@ -137,8 +137,8 @@ impl Crowd {
         let mut crowd = Self { now: Time::default(), members: (0..size).map(member).collect() };
         let (now, mut peers) = (crowd.now, crowd.members.values_mut().map(|(peer, _)| peer));
         let founder = peers.next().unwrap();
-        let call = founder.start_call(now, "Crowd".parse().unwrap(), false);
-        let ticket = founder.invite(now, call).unwrap();
+        let branch_id = founder.start_call(now, "Crowd".parse().unwrap(), false);
+        let ticket = founder.invite(now, branch_id).unwrap();
         peers.for_each(|peer| _ = peer.join(now, &ticket));
         let is_in = |peer: &Peer, now| peer.status(now)[0].phase == Phase::Live;
         while !crowd.members.values().all(|(peer, _)| is_in(peer, crowd.now)) {
@@ -159,7 +159,7 @@ impl Crowd {
             while let Some(action) = peer.poll_action(now) {
                 match action {
                     Action::Send(transmit) => sent.push((*address, transmit)),
-                    Action::Save(call, _) => peer.handle_saved(now, call, true),
+                    Action::Save(branch_id, _) => peer.handle_saved(now, branch_id, true),
                     _ => {}
                 }
             }

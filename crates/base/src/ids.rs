@@ -74,8 +74,8 @@ id!(
 );
 id!(
     /// One branch of a call: a chain of views. It is random and never travels in the clear, so knowing
-    /// it gets a knock answered. It ends in the call's [`Origin`].
-    CallId, 16
+    /// it gets a knock answered. It ends in the call's [`CallId`].
+    BranchId, 16
 );
 id!(
     /// A SHA-256 hash.
@@ -86,30 +86,30 @@ id!(
 ///
 /// Displays as hex.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Origin(pub [u8; 10]);
+pub struct CallId(pub [u8; 10]);
 
-impl CallId {
+impl BranchId {
     /// The call that this is a branch of.
-    pub fn origin(self) -> Origin {
-        Origin(*self.0.last_chunk().expect("an id is longer"))
+    pub fn call_id(self) -> CallId {
+        CallId(*self.0.last_chunk().expect("an id is longer"))
     }
 }
 
-impl Origin {
+impl CallId {
     /// A branch of this call, which begins as `fresh` does.
-    pub fn branch(self, mut fresh: CallId) -> CallId {
+    pub fn branch(self, mut fresh: BranchId) -> BranchId {
         *fresh.0.last_chunk_mut().expect("an id is longer") = self.0;
         fresh
     }
 }
 
-impl fmt::Display for Origin {
+impl fmt::Display for CallId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&HEXLOWER.encode(&self.0))
     }
 }
 
-impl fmt::Debug for Origin {
+impl fmt::Debug for CallId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{self:.8}")
     }

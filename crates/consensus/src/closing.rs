@@ -14,7 +14,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
@@ -252,14 +252,14 @@ impl Closing {
     /// The successor's first view. Somebody must be seated.
     fn successor(&self, view: &View) -> Option<View> {
         let hash = self.hash();
-        let fresh = CallId(*hash.0.first_chunk().expect("a digest is longer"));
-        let call = view.charter.root().origin().branch(fresh);
+        let fresh = BranchId(*hash.0.first_chunk().expect("a digest is longer"));
+        let branch_id = view.charter.root().call_id().branch(fresh);
         let seats: Vec<_> = self.seats().collect();
         seats.first()?;
         let mut legacy = Legacy::of(view);
         legacy.rump.shrink(view, seats.len());
         let mut first =
-            Content { leader: self.founder, step: hash, ..legacy.first_view(call, seats) };
+            Content { leader: self.founder, step: hash, ..legacy.first_view(branch_id, seats) };
         let expelled = self.expelled();
         expelled.iter().for_each(|device| first.unlist(device));
         for entry in self.roll.iter().filter(|entry| entry.place == SignerSeat::Left) {

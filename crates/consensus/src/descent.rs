@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Digest, Incarnation};
+use muster_base::{BranchId, DeviceId, Digest, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::most_dropped;
@@ -46,8 +46,8 @@ pub struct Legacy {
 
 impl Charter {
     /// The oldest branch of the call, or its channel's gate.
-    pub fn root(&self) -> CallId {
-        self.ancestors.last().map_or(self.call, |(root, _)| *root)
+    pub fn root(&self) -> BranchId {
+        self.ancestors.last().map_or(self.branch_id, |(root, _)| *root)
     }
 }
 
@@ -77,10 +77,10 @@ impl Legacy {
         }
     }
 
-    /// The first view of successor `call`. The members without one of `seats` are listed as dropped.
-    pub fn first_view(self, call: CallId, seats: Vec<Arc<Seat>>) -> Content {
+    /// The first view of successor `branch_id`. The members without one of `seats` are listed as dropped.
+    pub fn first_view(self, branch_id: BranchId, seats: Vec<Arc<Seat>>) -> Content {
         let mut ancestors =
-            [&[(self.charter.call, self.parting)], &self.charter.ancestors[..]].concat();
+            [&[(self.charter.branch_id, self.parting)], &self.charter.ancestors[..]].concat();
         // The original is never forgotten: its gate is where all relatives meet.
         if ancestors.len() > MAX_ANCESTORS {
             ancestors.remove(MAX_ANCESTORS - 1);
@@ -91,7 +91,7 @@ impl Legacy {
         let Self { mut elsewhere, hang_ups, tickets, .. } = self;
         elsewhere.retain(|it| seats.iter().all(|seat| seat.device != it.stay.device));
         forget_oldest(&mut absent, true, most_dropped(seats.len()));
-        let first = Content::first(Charter { call, ancestors, ..self.charter }, seats);
+        let first = Content::first(Charter { branch_id, ancestors, ..self.charter }, seats);
         let course = Course { rump: self.rump, ..Course::default() };
         let mut first = Content {
             barred: Arc::new(self.barred),
@@ -109,11 +109,12 @@ impl Legacy {
 }
 
 impl View {
-    /// How many closings and regroups lie between view `number` of `call` and this, if it has led here.
-    pub fn moves_since(&self, call: CallId, number: ViewNumber) -> Option<usize> {
-        let earlier = self.charter.ancestors.iter().map(|(call, parting)| (*call, parting.number));
-        let mut line = [(self.call(), self.number)].into_iter().chain(earlier);
-        line.position(|(it, last)| it == call && number <= last)
+    /// How many closings and regroups lie between view `number` of `branch_id` and this, if it has led here.
+    pub fn moves_since(&self, branch_id: BranchId, number: ViewNumber) -> Option<usize> {
+        let earlier =
+            self.charter.ancestors.iter().map(|(branch_id, parting)| (*branch_id, parting.number));
+        let mut line = [(self.branch_id(), self.number)].into_iter().chain(earlier);
+        line.position(|(it, last)| it == branch_id && number <= last)
     }
 
     /// The start of the hash of the view before this, which a majority holds even if this one was
@@ -166,7 +167,7 @@ pub struct Course {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heading {
     /// The relative.
-    pub to: CallId,
+    pub to: BranchId,
     /// The member that has a seat there already.
     pub guide: DeviceId,
     /// Its life there.

@@ -3,7 +3,7 @@
 //! Each names its call and the seat or view that it is about, so a replay changes nothing. Judging
 //! one needs only the view, never a clock, a secret or a local opinion.
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Name, Signature};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Name, Signature};
 use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
@@ -96,8 +96,13 @@ pub enum Objection {
 
 impl Request {
     /// Signs `claim`.
-    pub fn new(call: CallId, claim: Claim, identity: &Identity, voucher: Option<Voucher>) -> Self {
-        let signature = identity.sign("muster request", &(call, &claim));
+    pub fn new(
+        branch_id: BranchId,
+        claim: Claim,
+        identity: &Identity,
+        voucher: Option<Voucher>,
+    ) -> Self {
+        let signature = identity.sign("muster request", &(branch_id, &claim));
         Self { signature, voucher, pass: None, claim }
     }
 
@@ -137,10 +142,10 @@ impl Request {
 
     /// Whether the claim, and any voucher or pass, are well signed.
     pub fn is_signed(&self, charter: &Charter) -> bool {
-        let call = charter.call;
+        let branch_id = charter.branch_id;
         let passes = self.pass.as_ref().zip(charter.channel.as_ref());
         let device = &self.claim.device;
-        device.signed("muster request", &(call, &self.claim), &self.signature)
+        device.signed("muster request", &(branch_id, &self.claim), &self.signature)
             && self.voucher.is_none_or(|voucher| voucher.is_for(device))
             && passes
                 .is_none_or(|(pass, (org, channel))| pass.admits(*org, &self.claim.device, channel))
@@ -204,11 +209,11 @@ pub struct SignedAct {
 
 impl SignedAct {
     /// Signs `act`.
-    pub fn new(call: CallId, act: Act, identity: &Identity) -> Self {
+    pub fn new(branch_id: BranchId, act: Act, identity: &Identity) -> Self {
         Self {
             device: identity.device(),
             act,
-            signature: identity.sign("muster notice", &(call, act)),
+            signature: identity.sign("muster notice", &(branch_id, act)),
         }
     }
 
@@ -231,16 +236,16 @@ impl SignedAct {
                     && heading.map(|it| it.to) != view.course.heading.map(|it| it.to)
                     && heading.is_none_or(|it| {
                         it.guide == self.device
-                            && it.to != view.call()
-                            && it.to.origin() == view.call().origin()
+                            && it.to != view.branch_id()
+                            && it.to.call_id() == view.branch_id().call_id()
                     })
             }
         })
     }
 
-    /// Whether its device signed it, for `call`.
-    pub fn is_signed(&self, call: CallId) -> bool {
-        self.device.signed("muster notice", &(call, self.act), &self.signature)
+    /// Whether its device signed it, for `branch_id`.
+    pub fn is_signed(&self, branch_id: BranchId) -> bool {
+        self.device.signed("muster notice", &(branch_id, self.act), &self.signature)
     }
 }
 
@@ -333,19 +338,20 @@ impl Question {
     }
 
     /// Signs a person's yes or no.
-    pub fn answer(&self, call: CallId, yes: bool, identity: &Identity) -> Signature {
-        identity.sign("muster opinion", &(call, self, yes))
+    pub fn answer(&self, branch_id: BranchId, yes: bool, identity: &Identity) -> Signature {
+        identity.sign("muster opinion", &(branch_id, self, yes))
     }
 
     /// Whether `member`, who is not the subject, gave this answer.
     pub fn is_answered(
         &self,
-        call: CallId,
+        branch_id: BranchId,
         member: &DeviceId,
         yes: bool,
         signature: &Signature,
     ) -> bool {
-        *member != self.subject && member.signed("muster opinion", &(call, self, yes), signature)
+        *member != self.subject
+            && member.signed("muster opinion", &(branch_id, self, yes), signature)
     }
 }
 
@@ -356,7 +362,7 @@ impl Mandate {
             && self.yeses.is_sorted_by(|one, next| one.0 < next.0)
             && self.yeses.iter().all(|(index, yes)| {
                 view.at(*index).is_some_and(|seat| {
-                    self.question.is_answered(view.call(), &seat.device, true, yes)
+                    self.question.is_answered(view.branch_id(), &seat.device, true, yes)
                 })
             })
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Identity, Name, Signature};
+use muster_base::{BranchId, DeviceId, Identity, Name, Signature};
 use muster_book::{Stay, StayId};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ pub struct Listing {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HangUp {
     /// The branch in which it signed.
-    call: CallId,
+    branch_id: BranchId,
     leave: SignedAct,
 }
 
@@ -66,9 +66,9 @@ impl Listing {
 }
 
 impl HangUp {
-    /// The hang-up in what was signed for branch `call`, if that is one.
-    pub fn of(call: CallId, signed: &SignedAct) -> Option<Self> {
-        matches!(signed.act, Act::Leave { .. }).then(|| Self { call, leave: signed.clone() })
+    /// The hang-up in what was signed for branch `branch_id`, if that is one.
+    pub fn of(branch_id: BranchId, signed: &SignedAct) -> Option<Self> {
+        matches!(signed.act, Act::Leave { .. }).then(|| Self { branch_id, leave: signed.clone() })
     }
 
     /// Who has hung up.
@@ -86,16 +86,16 @@ impl HangUp {
         ids.into_iter().flatten().map(move |id| Stay { device, id })
     }
 
-    /// Whether its device signed it, in branch `call` or a relative.
-    pub fn is_signed(&self, call: CallId) -> bool {
-        self.call.origin() == call.origin() && self.leave.is_signed(self.call)
+    /// Whether its device signed it, in branch `branch_id` or a relative.
+    pub fn is_signed(&self, branch_id: BranchId) -> bool {
+        self.branch_id.call_id() == branch_id.call_id() && self.leave.is_signed(self.branch_id)
     }
 }
 
 impl Lesson {
     /// Signs, as a member of `view`.
     pub fn new(view: &View, hang_ups: Vec<HangUp>, names: Vec<Listing>, by: &Identity) -> Self {
-        let signature = by.sign(PURPOSE, &(view.call(), view.number, &hang_ups, &names));
+        let signature = by.sign(PURPOSE, &(view.branch_id(), view.number, &hang_ups, &names));
         Self { teacher: by.device(), basis: view.number, hang_ups, names, signature }
     }
 
@@ -123,11 +123,11 @@ impl Lesson {
             && (ends_one() || self.names.iter().any(|it| view.lacks(it)))
     }
 
-    /// Whether its teacher signed it for `call`, and each leaver its own hang-up.
-    pub fn is_signed(&self, call: CallId) -> bool {
-        let said = (call, self.basis, &self.hang_ups, &self.names);
+    /// Whether its teacher signed it for `branch_id`, and each leaver its own hang-up.
+    pub fn is_signed(&self, branch_id: BranchId) -> bool {
+        let said = (branch_id, self.basis, &self.hang_ups, &self.names);
         self.teacher.signed(PURPOSE, &said, &self.signature)
-            && self.hang_ups.iter().all(|it| it.is_signed(call))
+            && self.hang_ups.iter().all(|it| it.is_signed(branch_id))
     }
 
     pub(crate) fn apply(&self, next: &mut Content) {

@@ -48,7 +48,7 @@ pub struct SilenceAnswers {
 
 impl Query {
     pub(crate) fn topic(&self, view: &View) -> Digest {
-        Digest::of("muster silence", &(view.call(), self))
+        Digest::of("muster silence", &(view.branch_id(), self))
     }
 
     /// The seated suspects whom a majority of `view` found silent, given each witness's answer.

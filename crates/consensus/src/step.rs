@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use muster_base::{CallId, DeviceId, Digest};
+use muster_base::{BranchId, DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
@@ -76,7 +76,8 @@ impl Step {
         if self.expelled().next().is_some() {
             (next.course.since, next.course.heading) = (next.number, None);
         }
-        next.hang_ups = next.hang_ups.saturating_add(self.hang_ups(view.call()).count() as u32);
+        next.hang_ups =
+            next.hang_ups.saturating_add(self.hang_ups(view.branch_id()).count() as u32);
         next.course.rump.follow(view, self);
         self.ticket.into_iter().for_each(|ticket| next.open_ticket(ticket));
         forget_oldest(&mut next.absent, true, most_dropped(next.seats.len()));
@@ -110,10 +111,10 @@ impl Step {
                 request.is_signed(&view.charter)
                     && change.mandate().is_none_or(|yes| yes.is_signed(view))
             }
-            Change::Act(signed) => signed.is_signed(view.call()),
+            Change::Act(signed) => signed.is_signed(view.branch_id()),
             Change::Drop(silence) => silence.is_signed(view),
             Change::Expel(mandate) => mandate.is_signed(view),
-            Change::Learn(lesson) => lesson.is_signed(view.call()),
+            Change::Learn(lesson) => lesson.is_signed(view.branch_id()),
             Change::Ahead => true,
         })
     }
@@ -126,10 +127,10 @@ impl Step {
         })
     }
 
-    /// The hang-ups that it records, in branch `call`.
-    pub fn hang_ups(&self, call: CallId) -> impl Iterator<Item = HangUp> {
+    /// The hang-ups that it records, in branch `branch_id`.
+    pub fn hang_ups(&self, branch_id: BranchId) -> impl Iterator<Item = HangUp> {
         self.changes.iter().flat_map(move |change| match change {
-            Change::Act(signed) => Vec::from_iter(HangUp::of(call, signed)),
+            Change::Act(signed) => Vec::from_iter(HangUp::of(branch_id, signed)),
             Change::Learn(lesson) => lesson.hang_ups().to_vec(),
             _ => Vec::new(),
         })

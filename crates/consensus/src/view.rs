@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Digest, Incarnation, Name, ShortName};
+use muster_base::{BranchId, DeviceId, Digest, Incarnation, Name, ShortName};
 use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +87,7 @@ pub struct Content {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
     /// The call's id.
-    pub call: CallId,
+    pub branch_id: BranchId,
     /// What people call it.
     pub name: Name,
     /// Whether each newcomer needs a majority's yes as well as a ticket.
@@ -98,7 +98,7 @@ pub struct Charter {
     pub channel: Option<(OrgId, Channel)>,
     /// The calls that this one regroups, each with its last known view, nearest first. The last of
     /// a channel's call is the channel's gate.
-    pub ancestors: Vec<(CallId, Parting)>,
+    pub ancestors: Vec<(BranchId, Parting)>,
 }
 
 /// One member's place in a view.
@@ -242,8 +242,8 @@ impl View {
     }
 
     /// The call's id.
-    pub fn call(&self) -> CallId {
-        self.charter.call
+    pub fn branch_id(&self) -> BranchId {
+        self.charter.branch_id
     }
 
     /// The seat of `device`.
@@ -342,7 +342,7 @@ mod tests {
         };
         let seats = (0..20).map(seat).map(Arc::new).collect();
         let (ask, rung, channel, ancestors) = Default::default();
-        let charter = Charter { call: CallId([0; 16]), name, ask, rung, channel, ancestors };
+        let charter = Charter { branch_id: BranchId([0; 16]), name, ask, rung, channel, ancestors };
         let view = View::hashed(Content::first(charter, seats));
         for n in 0..40 {
             assert_eq!(view.index(&device(n)), (n < 20).then_some(n.into()));

@@ -6,7 +6,7 @@ mod forging;
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Digest, Random};
+use muster_base::{BranchId, DeviceId, Digest, Random};
 use serde::Serialize;
 
 use crate::ballot::BallotAnswer;
@@ -32,7 +32,7 @@ pub struct Voter {
     /// The highest ballot that it has proposed in, or given away.
     spent: Option<Ballot>,
     /// The last view that it has left after signing in it.
-    left: Option<(CallId, ViewNumber)>,
+    left: Option<(BranchId, ViewNumber)>,
 }
 
 impl Voter {
@@ -75,8 +75,8 @@ impl Voter {
             let is_settled = view.previous == old.hash() || self.acceptor.accepted().is_some();
             let last =
                 if is_settled { view.number.0 - 1 } else { old.number.0.saturating_add(ahead) };
-            let same_call = self.left.filter(|(call, _)| *call == old.call());
-            self.left = same_call.max(Some((old.call(), ViewNumber(last))));
+            let same_call = self.left.filter(|(branch_id, _)| *branch_id == old.branch_id());
+            self.left = same_call.max(Some((old.branch_id(), ViewNumber(last))));
         }
         // A vote that we take along may be for a proposal of our own.
         let is_ours = |ballot: &Ballot| view.index(&self.device) == Some(ballot.proposer);
@@ -94,7 +94,9 @@ impl Voter {
     /// The view, and the seat in it that lists our key.
     fn place(&self) -> Option<(&Arc<View>, SeatIndex)> {
         let is_past = |view: &View| {
-            self.left.is_some_and(|(call, number)| call == view.call() && view.number <= number)
+            self.left.is_some_and(|(branch_id, number)| {
+                branch_id == view.branch_id() && view.number <= number
+            })
         };
         let view = self.view.as_ref().filter(|view| !is_past(view))?;
         let seat = view.index(&self.device)?;

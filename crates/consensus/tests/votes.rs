@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use blst::min_pk::{AggregateSignature, Signature};
-use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 use muster_consensus::*;
 
 fn voter(seat: u8, life: u8) -> Voter {
@@ -22,8 +22,9 @@ fn content(members: u8) -> Content {
         kind: Kind::Person,
         since: ViewNumber(1),
     };
-    let (call, ancestors) = (CallId([0; 16]), Vec::new());
-    let charter = Charter { call, name: name(), ask: false, rung: false, channel: None, ancestors };
+    let (branch_id, ancestors) = (BranchId([0; 16]), Vec::new());
+    let charter =
+        Charter { branch_id, name: name(), ask: false, rung: false, channel: None, ancestors };
     let first = Content::first(charter, (0..members).map(seat).map(Arc::new).collect());
     Content { tickets: vec![DeviceId([0; 32])], ..first }
 }
@@ -225,7 +226,7 @@ fn votes_ahead_need_a_long_list_few_views_and_few_changes() {
     let leave = |view: &View, seat: u8| {
         let identity = Identity::from_seed(&[seat; 32]);
         Change::Act(SignedAct::new(
-            view.call(),
+            view.branch_id(),
             Act::Leave { since: ViewNumber(1), stay: Default::default(), former: None },
             &identity,
         ))

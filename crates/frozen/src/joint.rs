@@ -46,7 +46,7 @@ impl<T: Ord + Serialize> Joint<T> {
         view: &View<impl Format<SeatKey = SeatKey>>,
         query: &Query,
     ) -> bool {
-        self.is_signed(view, Digest::of("muster silence", &(view.charter.call, query)))
+        self.is_signed(view, Digest::of("muster silence", &(view.charter.branch_id, query)))
     }
 
     /// Whether all the seats exist, none counts twice, and each signed what it is shown to say.

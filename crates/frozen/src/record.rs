@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use muster_base::{CallId, DeviceId, Name, Signature, wire};
+use muster_base::{BranchId, DeviceId, Name, Signature, wire};
 use muster_org::{Channel, OrgId};
 use serde::Deserialize;
 
@@ -21,7 +21,7 @@ pub type Rump = (u16, Vec<(DeviceId, u16)>);
 /// A call as its record last saw it.
 pub struct SavedCall {
     /// Its id.
-    pub call: CallId,
+    pub branch_id: BranchId,
     /// What people called it.
     pub name: Name,
     /// Whether its people were asked about newcomers.
@@ -29,7 +29,7 @@ pub struct SavedCall {
     /// The channel that it was a call of.
     pub channel: Option<(OrgId, Channel)>,
     /// The calls that it followed, nearest first.
-    pub ancestors: Vec<(CallId, Parting)>,
+    pub ancestors: Vec<(BranchId, Parting)>,
     /// Its newest view.
     pub parting: Parting,
     /// Whom that seats, or lists as dropped. None is barred.
@@ -152,13 +152,16 @@ impl<F: Format> Record<F> {
         let members = view.belonging().filter(|(device, _)| !barred.contains(device));
         let members = members.map(|(device, name)| (device, name.clone())).collect();
         let before = if view.number > 1 { view.previous } else { view.hash() };
-        let Charter { call, name, ask, rung, side, channel, ancestors } = view.charter;
+        let Charter { branch_id, name, ask, rung, side, channel, ancestors } = view.charter;
         Some(SavedCall {
-            call,
+            branch_id,
             name,
             ask,
             channel,
-            ancestors: ancestors.into_iter().map(|(call, at)| (call, F::parting(at))).collect(),
+            ancestors: ancestors
+                .into_iter()
+                .map(|(branch_id, at)| (branch_id, F::parting(at)))
+                .collect(),
             parting: (view.number, before.0.first_chunk().copied()),
             members,
             machines: self.machines.into_iter().collect(),

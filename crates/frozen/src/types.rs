@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_base::{CallId, DeviceId, Digest, Incarnation, Name, Signature};
+use muster_base::{BranchId, DeviceId, Digest, Incarnation, Name, Signature};
 use muster_org::{Channel, OrgId, Pass};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -82,14 +82,14 @@ pub(crate) struct View<F: Format> {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Charter<F: Format> {
-    pub call: CallId,
+    pub branch_id: BranchId,
     pub name: Name,
     pub ask: bool,
     pub rung: bool,
     pub side: F::Side,
     pub channel: Option<(OrgId, Channel)>,
     /// Nearest first.
-    pub ancestors: Vec<(CallId, F::Parting)>,
+    pub ancestors: Vec<(BranchId, F::Parting)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

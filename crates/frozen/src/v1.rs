@@ -57,7 +57,7 @@ impl Format for V1 {
     }
 
     fn have_signed(witnesses: &Self::Witnesses, view: &View<Self>, query: &Query) -> bool {
-        let said = witnesses.iter().map(|it| (it.0, (view.charter.call, query, &it.1), &it.2));
+        let said = witnesses.iter().map(|it| (it.0, (view.charter.branch_id, query, &it.1), &it.2));
         view.all_signed("muster silence", said)
     }
 

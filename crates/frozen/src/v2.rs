@@ -1,6 +1,6 @@
 //! What is particular to format 2: seat keys, signatures that add up, and tie-breakers.
 
-use muster_base::{CallId, DeviceId, Digest, Incarnation, Signature};
+use muster_base::{BranchId, DeviceId, Digest, Incarnation, Signature};
 use serde::Deserialize;
 
 use crate::Parting;
@@ -40,12 +40,12 @@ pub(crate) enum Item {
     Acceptor(Option<Ballot>, Option<(Ballot, Digest, Step<V2>, Vote)>),
     Notes(Notes),
     Trail(Vec<ClosedCall>),
-    Relatives(Vec<CallId>),
+    Relatives(Vec<BranchId>),
     AwaitsPress(bool),
     Cancelled(Vec<DeviceId>),
     /// Those that were open, and those that had their majority.
     Expulsions(Vec<(Question<V2>, Option<bool>)>, Vec<Mandate<V2>>),
-    RemoteAncestors(Vec<(CallId, u128)>),
+    RemoteAncestors(Vec<(BranchId, u128)>),
     PossibleTwin(Incarnation),
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_base::{CallId, DeviceId, Digest, Incarnation, Name, Signature};
+use muster_base::{BranchId, DeviceId, Digest, Incarnation, Name, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::joint::{Joint, Proof, SeatKey};
@@ -24,7 +24,7 @@ type Certificate = (Ballot, Joint<()>);
 /// A ballot, the hash of the view that it proposed, its step, and the voter's seat and signature.
 type Accepted = (Ballot, Digest, Step<V3>, u16, Proof<Signature>);
 /// The relative, the guide and its life there, and the number and print of a view.
-pub(crate) type Heading = (CallId, DeviceId, Incarnation, u32, [u8; 10]);
+pub(crate) type Heading = (BranchId, DeviceId, Incarnation, u32, [u8; 10]);
 
 /// The last view that set a heading or barred somebody, and the rest.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,18 +50,18 @@ pub(crate) enum Item {
     Callsigns(BTreeMap<DeviceId, Name>),
     Asked(Vec<Asked>),
     /// A device, the call and view of its last seat or its hang-up, and which of those.
-    Fates(Vec<(DeviceId, CallId, u32, bool)>),
+    Fates(Vec<(DeviceId, BranchId, u32, bool)>),
 }
 
 #[derive(Deserialize)]
 pub(crate) struct MoreNotes {
     awaits_press: bool,
-    _relatives: Vec<CallId>,
+    _relatives: Vec<BranchId>,
     cancelled: Vec<DeviceId>,
     _open: Vec<(Question<V3>, Option<bool>)>,
     decided: Vec<Mandate<V3>>,
-    _remote_ancestors: Vec<(CallId, Parting)>,
-    _regroups: Vec<(CallId, u32)>,
+    _remote_ancestors: Vec<(BranchId, Parting)>,
+    _regroups: Vec<(BranchId, u32)>,
     _lives: (Vec<Digest>, Vec<Incarnation>, Vec<Incarnation>, Option<u32>),
 }
 

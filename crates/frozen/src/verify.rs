@@ -1,6 +1,6 @@
 //! The links of a log, and the signatures that they needed when they were made.
 
-use muster_base::{CallId, DeviceId, Digest, Name, Signature, wire};
+use muster_base::{BranchId, DeviceId, Digest, Name, Signature, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::types::{Act, Change, Format, Mandate, Request, Step, View};
@@ -26,11 +26,11 @@ enum Link<F: Format> {
 /// What a link shows: the view that it leads to, and how that came about.
 pub struct Finding {
     /// The call's id.
-    pub call: CallId,
+    pub branch_id: BranchId,
     /// What people called it.
     pub name: Name,
     /// The calls that it followed, nearest first.
-    pub ancestors: Vec<CallId>,
+    pub ancestors: Vec<BranchId>,
     /// The last known view of the nearest of those.
     pub parted_at: Option<u32>,
     /// The view's place in the call's sequence.
@@ -116,9 +116,9 @@ fn follow<F: Format>(
     };
     let (view, owned) = (last.insert(view), |(device, name): (_, &Name)| (device, name.clone()));
     Ok(Finding {
-        call: view.charter.call,
+        branch_id: view.charter.branch_id,
         name: view.charter.name.clone(),
-        ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
+        ancestors: view.charter.ancestors.iter().map(|(branch_id, _)| *branch_id).collect(),
         parted_at: view.charter.ancestors.first().map(|(_, at)| F::parting(*at).0),
         number: view.number,
         hash: view.hash(),
@@ -132,13 +132,13 @@ fn follow<F: Format>(
 
 impl<F: Format> Change<F> {
     fn is_signed(&self, view: &View<F>) -> bool {
-        let call = view.charter.call;
+        let branch_id = view.charter.branch_id;
         match self {
             Change::Seat(request, mandate) => {
                 request.is_signed(view) && mandate.iter().all(|it| it.is_signed(view))
             }
             Change::Notice(device, act, signature) => {
-                device.signed("muster notice", &(call, act), signature)
+                device.signed("muster notice", &(branch_id, act), signature)
             }
             Change::Drop(query, witnesses) => F::have_signed(witnesses, view, query),
             Change::Expel(mandate) => mandate.is_signed(view),
@@ -170,7 +170,7 @@ impl<F: Format> Request<F> {
     fn is_signed(&self, View { charter, .. }: &View<F>) -> bool {
         let device = &self.claim.device;
         let mut passes = self.pass.iter().zip(&charter.channel);
-        device.signed("muster request", &(charter.call, &self.claim), &self.signature)
+        device.signed("muster request", &(charter.branch_id, &self.claim), &self.signature)
             && self.voucher.iter().all(|(ticket, by)| ticket.signed("muster voucher", device, by))
             && passes.all(|(pass, (org, channel))| pass.admits(*org, device, channel))
     }
@@ -178,7 +178,7 @@ impl<F: Format> Request<F> {
 
 impl<F: Format> Mandate<F> {
     fn is_signed(&self, view: &View<F>) -> bool {
-        let yes = (view.charter.call, &self.question, true);
+        let yes = (view.charter.branch_id, &self.question, true);
         view.is_majority(self.yeses.len())
             && self.yeses.iter().all(|it| view.device_at(it.0) != Some(self.question.subject))
             && view.all_signed("muster opinion", self.yeses.iter().map(|it| (it.0, yes, &it.1)))

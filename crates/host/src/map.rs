@@ -66,7 +66,7 @@ impl Way {
             for event in first.into_iter().chain(queue.try_iter()) {
                 // Alerts go first.
                 let is_person = event.marker == Marker::Person;
-                let thing = (is_person, event.device, (!is_person).then_some(event.origin));
+                let thing = (is_person, event.device, (!is_person).then_some(event.call_id));
                 pending.insert(thing, Pending { event, made: now, written: None });
             }
             pending.retain(|_, it| now - it.made < LIFE.unsigned_abs());
@@ -171,7 +171,7 @@ mod tests {
     fn event(marker: Marker, xml: &str) -> Event {
         Event {
             device: DeviceId([1; 32]),
-            origin: muster_node::CallId([1; 16]).origin(),
+            call_id: muster_node::BranchId([1; 16]).call_id(),
             marker,
             xml: xml.into(),
             own: Ipv4Addr::LOCALHOST.into(),

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, Sabotage, Time};
+use muster_node::{BranchId, Sabotage, Time};
 
 use self::cast::Troupe;
 use self::churn::Churner;
@@ -72,7 +72,7 @@ pub enum Directive {
     /// Keep a copy of its disk.
     Snapshot(PeerIndex),
     /// Give a thief its snapshot, to use against the calls with these ids.
-    Steal(Briefing, Vec<CallId>),
+    Steal(Briefing, Vec<BranchId>),
     /// SIGSTOP.
     Pause(PeerIndex),
     /// SIGCONT.
@@ -193,7 +193,7 @@ impl Director {
     }
 
     /// The id under which `peer` was last in `call`.
-    pub fn call_id(&self, call: CallIndex, peer: PeerIndex) -> Option<CallId> {
+    pub fn branch_id(&self, call: CallIndex, peer: PeerIndex) -> Option<BranchId> {
         self.cast.calls[call].members.get(&peer)?.id
     }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, Card, Config, DeviceId, Ending, Identity, Name, Phase, Probe, Random, Refusal,
+    BranchId, Card, Config, DeviceId, Ending, Identity, Name, Phase, Probe, Random, Refusal,
     Sabotage, Ticket,
 };
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ pub struct CallBrief {
     /// The size of its frames.
     pub frames: crate::record::FrameSize,
     /// Its ids so far, oldest first. Each regroup adds one.
-    pub ids: Vec<CallId>,
+    pub ids: Vec<BranchId>,
 }
 
 /// From the director to one actor.
@@ -111,7 +111,7 @@ pub enum Chore {
     /// Regroup.
     Regroup,
     /// On a channel, take the offer of this successor, which a step has had somebody start.
-    Follow(CallId),
+    Follow(BranchId),
     /// Stop at the next of these moments, and at no other.
     Arm(Vec<Moment>),
     /// Do this about an alert or a text.
@@ -133,7 +133,7 @@ pub struct Awaited {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Dispatch {
     /// The first notice of each life, with its number and the calls that its disk held.
-    Ready(u32, Vec<CallId>),
+    Ready(u32, Vec<BranchId>),
     /// Where a card holder is now.
     At(SocketAddr),
     /// The multicast groups that a real peer receives, for its host's radios.
@@ -148,15 +148,15 @@ pub enum Dispatch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum News {
     /// Its place changed.
-    Phase(CallId, Phase),
+    Phase(BranchId, Phase),
     /// It saved the view with this number, which seats it.
     Seated(u32),
     /// A view is committed. Only its proposer and its leader say so.
     Committed(Lineup),
     /// It goes on in this successor.
-    Moved(CallId),
+    Moved(BranchId),
     /// Its call means to go on in this relative.
-    Bound(CallId),
+    Bound(BranchId),
     /// Its request was refused.
     Refused(Refusal),
     /// The call is over for it.
@@ -177,7 +177,7 @@ pub enum News {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lineup {
     /// The call's id.
-    pub id: CallId,
+    pub id: BranchId,
     /// The view's number.
     pub number: u32,
     /// Its members.

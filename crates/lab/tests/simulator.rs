@@ -301,10 +301,10 @@ fn a_run_outlasts_the_limit_of_a_wait_that_began_on_a_slow_network() {
 fn a_disk_that_recovers_finishes_its_queue_after_one_more_slow_sync() {
     let mut call = Incident::by_hand(1);
     call.step("do = 'disk', who = '0', sync_ms = 800");
-    let calls = [(); 3].map(|()| call.start(0, false).call());
+    let branch_ids = [(); 3].map(|()| call.start(0, false).branch_id());
     call.step("do = 'disk', who = '0', sync_ms = 0").advance(900);
     let statuses = call.operate(0, |peer, now| peer.status(now));
-    assert_eq!(statuses.iter().filter(|status| status.view.is_some()).count(), calls.len());
+    assert_eq!(statuses.iter().filter(|status| status.view.is_some()).count(), branch_ids.len());
 }
 
 #[test]

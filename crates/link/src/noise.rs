@@ -2,7 +2,7 @@
 
 mod primitives;
 
-use muster_base::{CallId, Digest};
+use muster_base::{BranchId, Digest};
 use snow::{Builder, HandshakeState};
 use zeroize::Zeroizing;
 
@@ -15,11 +15,11 @@ pub(crate) const OVERHEAD: usize = 32 + 16;
 /// One end's ephemeral key.
 pub(crate) type Seed = Zeroizing<[u8; 32]>;
 
-pub(crate) fn initiator(gate: &CallId, seed: &Seed) -> HandshakeState {
+pub(crate) fn initiator(gate: &BranchId, seed: &Seed) -> HandshakeState {
     start(gate, seed, |builder| builder.build_initiator())
 }
 
-pub(crate) fn responder(gate: &CallId, seed: &Seed) -> HandshakeState {
+pub(crate) fn responder(gate: &BranchId, seed: &Seed) -> HandshakeState {
     start(gate, seed, |builder| builder.build_responder())
 }
 
@@ -48,7 +48,7 @@ pub(crate) fn binding(state: &HandshakeState) -> Digest {
 }
 
 fn start(
-    gate: &CallId,
+    gate: &BranchId,
     seed: &Seed,
     build: impl FnOnce(Builder) -> Result<HandshakeState, snow::Error>,
 ) -> HandshakeState {

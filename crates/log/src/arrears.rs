@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use jiff::Timestamp;
 use muster_node::files::open_or_create;
-use muster_node::{Bequest, CallId, Disk, Folder};
+use muster_node::{Bequest, BranchId, Disk, Folder};
 
 use super::files::FOLDER;
 use super::{LogEntry, Moment, NOWHERE, facts};
@@ -24,7 +24,7 @@ pub struct Arrears {
     /// When it was last written.
     pub at: Moment,
     /// The log may have some of them.
-    pub rows: Vec<(CallId, LogEntry)>,
+    pub rows: Vec<(BranchId, LogEntry)>,
 }
 
 /// Oldest first.

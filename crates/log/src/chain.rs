@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use muster_frozen as frozen;
 use muster_node::{
-    CallId, Cause, ChainLink, DeviceId, Digest, Fate, Finding, Flaw, Name, View, ViewNumber,
+    BranchId, Cause, ChainLink, DeviceId, Digest, Fate, Finding, Flaw, Name, View, ViewNumber,
 };
 
 use super::story::Happening;
@@ -22,7 +22,7 @@ pub struct Auditor {
 
 /// What a link shows, in any version.
 pub struct LinkFacts {
-    pub call: CallId,
+    pub branch_id: BranchId,
     pub name: Name,
     pub number: ViewNumber,
     pub hash: Digest,
@@ -32,7 +32,7 @@ pub struct LinkFacts {
     /// Every join, return, leave, drop and expulsion changes it. Earlier formats have none.
     pub people: Option<Digest>,
     /// The calls that it regroups. A channel's calls all have its gate among them.
-    pub ancestors: Vec<CallId>,
+    pub ancestors: Vec<BranchId>,
     /// The last known view of the nearest of those, if the link says.
     pub parted_at: Option<ViewNumber>,
     /// Whose votes chose the view. Nobody's, if the chain starts again here.
@@ -94,7 +94,7 @@ impl Auditor {
         };
         let view = self.last.insert(view);
         Ok(LinkFacts {
-            call: view.call(),
+            branch_id: view.branch_id(),
             name: view.charter.name.clone(),
             number: view.number,
             hash: view.hash(),
@@ -102,7 +102,7 @@ impl Auditor {
             absent: view.absent.iter().map(|it| (it.device, it.name.clone())).collect(),
             barred: view.barred.to_vec(),
             people: Some(super::gaps::people(view)),
-            ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
+            ancestors: view.charter.ancestors.iter().map(|(branch_id, _)| *branch_id).collect(),
             parted_at: view.charter.ancestors.first().map(|(_, parting)| parting.number),
             voters,
             outcomes: fates.into_iter().map(outcome).collect(),
@@ -139,12 +139,13 @@ impl Auditor {
             let elsewhere = matches!(fate, frozen::Fate::SteppedOut);
             Outcome { device, event, cause, is_upheld, elsewhere, yeses }
         };
-        let frozen::Finding { call, name, hash, seats, absent, barred, ancestors, voters, .. } =
-            found;
+        let frozen::Finding {
+            branch_id, name, hash, seats, absent, barred, ancestors, voters, ..
+        } = found;
         let (number, outcomes) =
             (ViewNumber(found.number), found.fates.into_iter().map(outcome).collect());
         Ok(LinkFacts {
-            call,
+            branch_id,
             name,
             number,
             hash,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use data_encoding::BASE64;
 use jiff::Timestamp;
 use muster_base::wire;
-use muster_node::{Board, Body, CallId, Cancel, DeviceId, Held, Name, Note, NoteId, Origin};
+use muster_node::{Board, Body, BranchId, CallId, Cancel, DeviceId, Held, Name, Note, NoteId};
 use muster_session::report::AlertChange;
 
 use super::{LogEntry, LogLine, Provenance, Speaker, call_name, files};
@@ -31,19 +31,20 @@ pub struct Facts {
 pub fn recovered(
     board: &Board,
     me: Option<DeviceId>,
-    present: impl Fn(Origin) -> Option<(CallId, Name)>,
-) -> Box<dyn Iterator<Item = (CallId, LogEntry)> + Send> {
-    let saved = |origin| board.title(origin).map(|(call, title)| (*call, call_name(title)));
+    present: impl Fn(CallId) -> Option<(BranchId, Name)>,
+) -> Box<dyn Iterator<Item = (BranchId, LogEntry)> + Send> {
+    let saved =
+        |call_id| board.title(call_id).map(|(branch_id, title)| (*branch_id, call_name(title)));
     let all = Vec::from_iter(board.all().filter_map(|held| {
-        let call = present(held.note.origin).or_else(|| saved(held.note.origin))?;
+        let call = present(held.note.call_id).or_else(|| saved(held.note.call_id))?;
         Some((call, Facts::of(board, held, me)))
     }));
-    Box::new(all.into_iter().flat_map(move |((call, name), facts)| {
+    Box::new(all.into_iter().flat_map(move |((branch_id, name), facts)| {
         facts.entries(&name).into_iter().map(move |mut entry| {
             if let LogEntry::Text { note, .. } | LogEntry::Alert { note, .. } = &mut entry {
                 (note.recovered, note.own) = (true, Some(facts.note.author) == me);
             }
-            (call, entry)
+            (branch_id, entry)
         })
     }))
 }
@@ -126,7 +127,7 @@ pub fn holds(line: &LogLine) -> bool {
         let (note, cancel): Proof = wire::decode(&bytes)?;
         let note = Note::from_signed(&note)?;
         let is_its = |it: &Cancel| it.alert == note.id() && it.is_by(&note.author);
-        let is_sound = line.call.ends_with(&note.origin.to_string()) && cancel.iter().all(is_its);
+        let is_sound = line.call.ends_with(&note.call_id.to_string()) && cancel.iter().all(is_its);
         signed(&note, cancel.as_ref(), &call_name("")).filter(|_| is_sound)
     };
     remade().is_some_and(|it| signed_part(it) == signed_part(line.entry.clone()))

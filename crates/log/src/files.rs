@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use jiff::Timestamp;
 use muster_node::files::{create_new, has_left, write_at};
-use muster_node::{CallId, DeviceId, Disk, Folder, Identity};
+use muster_node::{BranchId, DeviceId, Disk, Folder, Identity};
 use muster_session::failure::{Failure, Reason};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ pub struct OpenLog {
 
 impl OpenLog {
     /// Goes on in the newest file if that is sound and has room, or else starts the next.
-    pub fn open(home: &Path, held: &[CallId]) -> io::Result<Self> {
+    pub fn open(home: &Path, held: &[BranchId]) -> io::Result<Self> {
         let mut folder = Folder::open(home.join(FOLDER))?;
         let files = numbered(folder.path(), KIND)?;
         let ends = numbered(folder.path(), ends::KIND)?;
@@ -180,7 +180,7 @@ impl Drop for OpenLog {
 }
 
 /// Deletes the oldest of `files` to make room for another, once what outlasts them is on the disk.
-fn turn_over(folder: &mut Folder, files: &[(u64, PathBuf)], held: &[CallId]) -> io::Result<()> {
+fn turn_over(folder: &mut Folder, files: &[(u64, PathBuf)], held: &[BranchId]) -> io::Result<()> {
     // Only full files push others out, so no fault that starts new ones can erase the log.
     let is_full = |file: &PathBuf| file.metadata().is_ok_and(|it| it.len() >= FILE_BYTES);
     let full = Vec::from_iter(files.iter().rev().filter(|(_, file)| is_full(file)));
@@ -213,7 +213,7 @@ fn distilled(
     parts: &BTreeMap<u64, PathBuf>,
     through: u64,
     can_wait: bool,
-    held: &[CallId],
+    held: &[BranchId],
 ) -> io::Result<Vec<u8>> {
     let (mut reading, mut doomed) = (Reading::default(), 0);
     for (number, file) in parts {
@@ -333,9 +333,9 @@ impl Reading {
             BTreeSet::from_iter(reading.lines.iter().filter_map(|it| it.entry.note_key()));
         let mut noted = Noted::read(folder).unwrap_or_else(|| Noted::of_lines(&reading.lines));
         for owed in arrears {
-            for (call, entry) in noted.lacking(owed.rows) {
+            for (branch_id, entry) in noted.lacking(owed.rows) {
                 if entry.note_key().is_none_or(|key| notes.insert(key)) {
-                    let (at, call) = (owed.at, call.to_string());
+                    let (at, call) = (owed.at, branch_id.to_string());
                     reading.lines.push(LogLine { at, call, entry, version: VERSION, gaps: 0 });
                 }
             }

@@ -1,7 +1,7 @@
 //! Where a log has passed over views. That is read from its chain, so it holds whatever the cause,
 //! and ends once the views have come. Views that have only changed the key or the leader are no gap.
 
-use muster_node::{CallId, Digest, View};
+use muster_node::{BranchId, Digest, View};
 
 use super::story::{Happening, Stories, Story, ViewRun};
 
@@ -32,9 +32,10 @@ pub fn people(view: &View) -> Digest {
 
 /// Whether the device was in an ancestor before it came here, and the log lacks views on the way.
 fn starts_after_a_gap(story: &Story, stories: &Stories) -> bool {
-    let of = |call: &CallId| stories.get(&call.to_string());
+    let of = |branch_id: &BranchId| stories.get(&branch_id.to_string());
     let begins = |story: &Story| story.rows.iter().map(|row| row.line).min();
-    let came_first = |call| of(call).and_then(begins).is_some_and(|it| Some(it) < begins(story));
+    let came_first =
+        |branch_id| of(branch_id).and_then(begins).is_some_and(|it| Some(it) < begins(story));
     let Some(from) = story.family.iter().position(came_first) else { return false };
     story.family[..=from].windows(2).any(|pair| {
         of(&pair[0]).zip(of(&pair[1])).is_none_or(|(child, parent)| {

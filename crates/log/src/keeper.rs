@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use muster_host::lock;
 use muster_node::{
-    CallId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Order, OrderNews, Peer, Phase,
+    BranchId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Order, OrderNews, Peer, Phase,
     Time, View,
 };
 use muster_session::ports::{LogPort, Recording};
@@ -38,23 +38,23 @@ const QUEUE: usize = 4_096;
 
 /// The log, as the peer's thread sees it.
 pub struct LogKeeper {
-    talking: BTreeMap<(CallId, DeviceId), Stretch>,
+    talking: BTreeMap<(BranchId, DeviceId), Stretch>,
     /// Those who have been [introduced](Self::introduce) since the last review.
-    introduced: BTreeMap<(CallId, DeviceId), Speaker>,
+    introduced: BTreeMap<(BranchId, DeviceId), Speaker>,
     /// Whether the writer was last told that there is any talk.
     told_of_talk: bool,
-    cut_off: BTreeSet<CallId>,
+    cut_off: BTreeSet<BranchId>,
     /// The calls of which the writer has been given a view, and no end.
-    known: BTreeSet<CallId>,
+    known: BTreeSet<BranchId>,
     /// The calls whose views it learns of as they are made.
-    live: BTreeSet<CallId>,
+    live: BTreeSet<BranchId>,
     /// The last review, and the last that ended a sleep.
     reviewed_at: Time,
     woke_at: Option<Time>,
     /// The papers that the writer has been given, and need not be given again.
-    vetted: BTreeSet<(CallId, DeviceId, Paper)>,
+    vetted: BTreeSet<(BranchId, DeviceId, Paper)>,
     /// Calls whose end found the queue full. The writer would repeat them in every file.
-    unended: Vec<CallId>,
+    unended: Vec<BranchId>,
     /// Whether anything has found it full since the last review.
     overflowed: bool,
     /// Whether a row has, and the writer has yet to be told.
@@ -82,44 +82,46 @@ struct Stretch {
 
 impl LogPort for LogKeeper {
     fn resume(&mut self, peer: &Peer, saved: Vec<Arc<View>>) {
-        let with_steps = |view: Arc<View>| (peer.recent_passages(view.call()), view);
+        let with_steps = |view: Arc<View>| (peer.recent_passages(view.branch_id()), view);
         self.send(ToWriter::Saved(saved.into_iter().map(with_steps).collect()));
     }
 
-    fn handle_event(&mut self, peer: &Peer, call: CallId, event: &Event) {
+    fn handle_event(&mut self, peer: &Peer, branch_id: BranchId, event: &Event) {
         match event {
-            Event::Phase(Phase::Live) => _ = self.live.insert(call),
+            Event::Phase(Phase::Live) => _ = self.live.insert(branch_id),
             Event::Phase(Phase::Leaving) => {}
-            Event::Phase(_) => _ = self.live.remove(&call),
+            Event::Phase(_) => _ = self.live.remove(&branch_id),
             _ => {}
         }
         let news = match event {
             Event::Committed(passage) => {
                 let view = &passage.view;
-                self.vet(peer, call, view);
+                self.vet(peer, branch_id, view);
                 // Whoever comes back has their papers written again.
                 self.vetted.retain(|(of, device, kind)| {
-                    *of != call
+                    *of != branch_id
                         || view.seat(device).is_some()
                         || *kind == Paper::Notice && view.barred.contains(device)
                 });
                 let time = Moment::ago(passage.age);
                 let late = !peer.is_seated_by(view)
-                    && (!self.live.contains(&call) || self.has_slept(muster_node::now(), SLEEP));
-                let told = self.note(time, call, LogNews::View { passage: passage.clone(), late });
-                self.known.extend(told.then_some(call));
+                    && (!self.live.contains(&branch_id)
+                        || self.has_slept(muster_node::now(), SLEEP));
+                let told =
+                    self.note(time, branch_id, LogNews::View { passage: passage.clone(), late });
+                self.known.extend(told.then_some(branch_id));
                 return;
             }
             Event::FilledIn(passages) => {
                 // A trail leads through calls that the device was never in.
-                let of = passages.first().map_or(call, |it| it.view.call());
+                let of = passages.first().map_or(branch_id, |it| it.view.branch_id());
                 self.note(Moment::now(), of, LogNews::Earlier(passages.clone()));
                 return;
             }
-            Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
+            Event::Phase(Phase::CutOff) if self.cut_off.insert(branch_id) => {
                 LogNews::Entry(LogEntry::CutOff)
             }
-            Event::Phase(Phase::Live) if self.cut_off.remove(&call) => {
+            Event::Phase(Phase::Live) if self.cut_off.remove(&branch_id) => {
                 LogNews::Entry(LogEntry::InTouch)
             }
             Event::Moved { successor } => {
@@ -138,23 +140,28 @@ impl LogPort for LogKeeper {
                 by: by.to_string(),
             }),
             Event::TurnedAway(name) => LogNews::Entry(LogEntry::TurnedAway { name: name.clone() }),
-            Event::Ended(_) => return self.end(call),
+            Event::Ended(_) => return self.end(branch_id),
             _ => return,
         };
-        self.note(Moment::now(), call, news);
+        self.note(Moment::now(), branch_id, news);
     }
 
-    fn vet(&mut self, peer: &Peer, call: CallId, view: &View) {
-        for device in peer.guests(view.call()) {
-            self.show(call, device, Paper::Guest, LogEntry::Guest { device: device.to_string() });
+    fn vet(&mut self, peer: &Peer, branch_id: BranchId, view: &View) {
+        for device in peer.guests(view.branch_id()) {
+            self.show(
+                branch_id,
+                device,
+                Paper::Guest,
+                LogEntry::Guest { device: device.to_string() },
+            );
         }
-        for credential in peer.verified(view.call()) {
-            self.show(call, credential.device, Paper::Card, LogEntry::Card { credential });
+        for credential in peer.verified(view.branch_id()) {
+            self.show(branch_id, credential.device, Paper::Card, LogEntry::Card { credential });
         }
         let people = view.seats.iter().map(|seat| &seat.device).chain(view.barred.iter());
         for notice in people.filter_map(|device| peer.notices().get(device)) {
             self.show(
-                call,
+                branch_id,
                 notice.device,
                 Paper::Notice,
                 LogEntry::Revoked { notice: notice.clone() },
@@ -162,23 +169,23 @@ impl LogPort for LogKeeper {
         }
     }
 
-    fn end(&mut self, call: CallId) {
-        self.cut_off.remove(&call);
-        self.known.remove(&call);
-        self.live.remove(&call);
-        self.vetted.retain(|(of, ..)| *of != call);
-        self.end_talk(|(of, _), _| of == call);
-        if !self.note(Moment::now(), call, LogNews::Entry(LogEntry::Ended)) {
-            self.unended.push(call);
+    fn end(&mut self, branch_id: BranchId) {
+        self.cut_off.remove(&branch_id);
+        self.known.remove(&branch_id);
+        self.live.remove(&branch_id);
+        self.vetted.retain(|(of, ..)| *of != branch_id);
+        self.end_talk(|(of, _), _| of == branch_id);
+        if !self.note(Moment::now(), branch_id, LogNews::Entry(LogEntry::Ended)) {
+            self.unended.push(branch_id);
         }
     }
 
-    fn knows(&self, call: CallId) -> bool {
-        self.known.contains(&call)
+    fn knows(&self, branch_id: BranchId) -> bool {
+        self.known.contains(&branch_id)
     }
 
     fn introduce(&mut self, view: &View, device: DeviceId) {
-        if let Entry::Vacant(place) = self.introduced.entry((view.call(), device))
+        if let Entry::Vacant(place) = self.introduced.entry((view.branch_id(), device))
             && let Some(speaker) = Speaker::of(view, &device)
         {
             place.insert(speaker);
@@ -188,7 +195,7 @@ impl LogPort for LogKeeper {
     fn handle_frame(
         &mut self,
         now: Time,
-        talker: (CallId, DeviceId),
+        talker: (BranchId, DeviceId),
         sequence: u32,
         incarnation: &dyn Fn() -> Option<Incarnation>,
     ) -> (jiff::Timestamp, &mut Option<Box<dyn Recording>>) {
@@ -231,7 +238,7 @@ impl LogPort for LogKeeper {
 
     fn handle_urgent(
         &mut self,
-        call: CallId,
+        branch_id: BranchId,
         speaker: DeviceId,
         first: Option<(Incarnation, u32)>,
     ) {
@@ -240,24 +247,24 @@ impl LogPort for LogKeeper {
             alert: None,
             frames: first.map(|(by, first)| Frames { voice: Some(voice(by)), first, last: first }),
             device: speaker.to_string(),
-            speaker: self.introduced.get(&(call, speaker)).cloned(),
+            speaker: self.introduced.get(&(branch_id, speaker)).cloned(),
         };
-        self.note(Moment::now(), call, LogNews::Entry(urgent));
+        self.note(Moment::now(), branch_id, LogNews::Entry(urgent));
     }
 
-    fn handle_press(&mut self, peer: &Peer, call: CallId, alert: &Note, late: bool) {
-        let press = facts::press(alert, late, &name_of(peer, call));
-        self.note(Moment::now(), call, LogNews::Entry(press));
+    fn handle_press(&mut self, peer: &Peer, branch_id: BranchId, alert: &Note, late: bool) {
+        let press = facts::press(alert, late, &name_of(peer, branch_id));
+        self.note(Moment::now(), branch_id, LogNews::Entry(press));
     }
 
-    fn handle_note(&mut self, peer: &Peer, call: CallId, news: &NoteNews) {
+    fn handle_note(&mut self, peer: &Peer, branch_id: BranchId, news: &NoteNews) {
         let (note, state, by) = match news {
             NoteNews::Came(it) | NoteNews::Recalled(it) => (it, AlertChange::Raised, None),
             NoteNews::Answered(it, by, _) => (it, AlertChange::Acknowledged, Some(by.to_string())),
             NoteNews::Over(it) => (it, AlertChange::Cancelled, None),
             _ => return,
         };
-        let (board, name, id) = (peer.board(), name_of(peer, call), note.id());
+        let (board, name, id) = (peer.board(), name_of(peer, branch_id), note.id());
         // A cancel ends the raisings that this one had replaced too, and no news tells of those.
         let replaced = note.ends.iter().copied().filter(|earlier| {
             state == AlertChange::Cancelled
@@ -272,7 +279,7 @@ impl LogPort for LogKeeper {
         };
         for fact in Vec::from_iter(facts.filter(is_told)) {
             self.recount_in = self.recount_in.saturating_sub(1);
-            self.note(Moment::now(), call, LogNews::Entry(fact));
+            self.note(Moment::now(), branch_id, LogNews::Entry(fact));
         }
     }
 
@@ -297,9 +304,10 @@ impl LogPort for LogKeeper {
 
     fn recover_notes(&mut self, now: Time, peer: &mut Peer) {
         if self.recount_in == 0 {
-            let calls = BTreeMap::from_iter(peer.newest_views().map(|it| (it.call().origin(), it)));
+            let calls =
+                BTreeMap::from_iter(peer.newest_views().map(|it| (it.branch_id().call_id(), it)));
             let present =
-                |origin| calls.get(&origin).map(|it| (it.call(), it.charter.name.clone()));
+                |call_id| calls.get(&call_id).map(|it| (it.branch_id(), it.charter.name.clone()));
             let notes = facts::recovered(peer.board(), Some(peer.device()), present);
             let orders = orders::recovered(peer.orders(), (peer.device(), &own_title(peer)));
             if self.send(ToWriter::Held(Box::new(notes.chain(orders)))) {
@@ -319,7 +327,7 @@ impl LogPort for LogKeeper {
         if now > std::mem::replace(&mut self.reviewed_at, now) + SLEEP {
             self.woke_at = Some(now);
         }
-        std::mem::take(&mut self.unended).into_iter().for_each(|call| self.end(call));
+        std::mem::take(&mut self.unended).into_iter().for_each(|branch_id| self.end(branch_id));
         self.end_talk(|_, stretch| stretch.is_over(now));
         self.tell_of_talk();
         self.introduced.clear();
@@ -364,14 +372,14 @@ impl LogKeeper {
         })
     }
 
-    fn show(&mut self, call: CallId, device: DeviceId, kind: Paper, paper: LogEntry) {
-        if self.vetted.contains(&(call, device, kind)) {
+    fn show(&mut self, branch_id: BranchId, device: DeviceId, kind: Paper, paper: LogEntry) {
+        if self.vetted.contains(&(branch_id, device, kind)) {
             return;
         }
         // Whatever comes after a notice in the log is marked as revoked.
-        self.end_talk(|of, _| kind == Paper::Notice && of == (call, device));
-        if self.note(Moment::now(), call, LogNews::Paper(device, kind, paper)) {
-            self.vetted.insert((call, device, kind));
+        self.end_talk(|of, _| kind == Paper::Notice && of == (branch_id, device));
+        if self.note(Moment::now(), branch_id, LogNews::Paper(device, kind, paper)) {
+            self.vetted.insert((branch_id, device, kind));
         }
     }
 
@@ -381,23 +389,25 @@ impl LogKeeper {
 
     fn tell_of_talk(&mut self) {
         let talking = self.talking.iter();
-        let talk = Vec::from_iter(talking.map(|((call, who), it)| (it.time, *call, it.entry(who))));
+        let talk = Vec::from_iter(
+            talking.map(|((branch_id, who), it)| (it.time, *branch_id, it.entry(who))),
+        );
         let any = !talk.is_empty();
         if (any || self.told_of_talk) && self.send(ToWriter::Talking(talk)) {
             self.told_of_talk = any;
         }
     }
 
-    fn end_talk(&mut self, is_over: impl Fn((CallId, DeviceId), &Stretch) -> bool) {
+    fn end_talk(&mut self, is_over: impl Fn((BranchId, DeviceId), &Stretch) -> bool) {
         let over = self.talking.extract_if(.., |talker, stretch| is_over(*talker, stretch));
-        for ((call, device), stretch) in Vec::from_iter(over) {
-            self.note(stretch.time, call, LogNews::Entry(stretch.entry(&device)));
+        for ((branch_id, device), stretch) in Vec::from_iter(over) {
+            self.note(stretch.time, branch_id, LogNews::Entry(stretch.entry(&device)));
         }
     }
 
-    fn note(&mut self, time: Moment, call: CallId, news: LogNews) -> bool {
+    fn note(&mut self, time: Moment, branch_id: BranchId, news: LogNews) -> bool {
         let is_offered_again = matches!(news, LogNews::Paper(..) | LogNews::Entry(LogEntry::Ended));
-        let sent = self.send(ToWriter::Note(LogNote(time, call, news).into()));
+        let sent = self.send(ToWriter::Note(LogNote(time, branch_id, news).into()));
         self.has_lost |= !sent && !is_offered_again;
         sent
     }
@@ -418,10 +428,11 @@ fn own_title(peer: &Peer) -> String {
     }
 }
 
-/// What to call `call`, should the log have no view of it.
-fn name_of(peer: &Peer, call: CallId) -> Name {
-    let view = peer.newest_views().find(|it| it.call() == call);
-    let title = || call_name(peer.board().title(call.origin()).map_or("", |(_, title)| title));
+/// What to call `branch_id`, should the log have no view of it.
+fn name_of(peer: &Peer, branch_id: BranchId) -> Name {
+    let view = peer.newest_views().find(|it| it.branch_id() == branch_id);
+    let title =
+        || call_name(peer.board().title(branch_id.call_id()).map_or("", |(_, title)| title));
     view.map_or_else(title, |it| it.charter.name.clone())
 }
 

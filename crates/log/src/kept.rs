@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64;
-use muster_node::CallId;
+use muster_node::BranchId;
 use muster_session::names::tag;
 
 use super::chain::Auditor;
@@ -28,7 +28,7 @@ type Excerpt<'a> = BTreeMap<Place<'a>, LogEntry>;
 
 /// The lines that are to stand for the first `doomed` of the whole log's `lines`. The calls that the peer
 /// has `held` since an earlier life may have no later line yet.
-pub fn distil(lines: &[LogLine], doomed: usize, held: &[CallId]) -> Vec<LogLine> {
+pub fn distil(lines: &[LogLine], doomed: usize, held: &[BranchId]) -> Vec<LogLine> {
     let stories = tell(lines, false);
     let log = Index::new(lines, &stories);
     let mut rows = Vec::from_iter(stories.values().flat_map(|story| &story.rows));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use muster_node::{CallId, Disk, Folder};
+use muster_node::{BranchId, Disk, Folder};
 use muster_session::report::AlertChange;
 
 use super::files::FOLDER;
@@ -26,7 +26,7 @@ pub struct Noted {
 }
 
 /// A line, and its call.
-type Fact = (CallId, LogEntry);
+type Fact = (BranchId, LogEntry);
 
 /// A row's author, and what it says.
 type Words = (String, Option<AlertChange>, String);

@@ -6,7 +6,7 @@
 use data_encoding::BASE64;
 use jiff::Timestamp;
 use muster_base::wire;
-use muster_node::{CallId, DeviceId, HeldOrder, Order, OrgId, Shelf};
+use muster_node::{BranchId, DeviceId, HeldOrder, Order, OrgId, Shelf};
 use muster_session::report::{AlertChange, OrderCountReport, OrderReport};
 use muster_session::wording::orders::{sender, shortfall};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{LogEntry, LogLine, Provenance, Speaker, call_name, files};
 
 /// Stands for the call of every order.
-pub const ORDERS: CallId = CallId([0xff; 16]);
+pub const ORDERS: BranchId = BranchId([0xff; 16]);
 /// About the most bytes in the words of one count.
 const COUNT_ROOM: usize = 20_000;
 
@@ -80,7 +80,7 @@ fn signed(order: &Order, end: Option<&Order>) -> LogEntry {
 }
 
 /// The lines of every order that has been shown, for a log that may have lost them.
-pub fn recovered(shelf: &Shelf, me: (DeviceId, &str)) -> Vec<(CallId, LogEntry)> {
+pub fn recovered(shelf: &Shelf, me: (DeviceId, &str)) -> Vec<(BranchId, LogEntry)> {
     let facts = shelf.all().filter(|it| it.is_shown).flat_map(|held| facts(held, me));
     let late = |mut fact| {
         if let LogEntry::Order { line, .. } = &mut fact {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_node::{CallId, Cause, DeviceId, Digest, Name, OrgId, ViewNumber};
+use muster_node::{BranchId, Cause, DeviceId, Digest, Name, OrgId, ViewNumber};
 use muster_session::names::{label_among, labels, tag};
 use muster_session::report::MotionReport;
 use muster_session::session::safety_code;
@@ -138,7 +138,7 @@ pub struct ViewRun {
 pub struct Story {
     pub name: String,
     /// Its own id and its ancestors'. Calls that share one may share their bars.
-    pub family: Vec<CallId>,
+    pub family: Vec<BranchId>,
     /// The last known view of its parent.
     pub parted_at: Option<ViewNumber>,
     pub rows: Vec<Row>,
@@ -373,7 +373,7 @@ impl Story {
 
     fn take(&mut self, line: &LogLine, shown: LinkFacts, others: &Stories) {
         let LinkFacts {
-            call,
+            branch_id,
             name,
             number,
             hash,
@@ -386,7 +386,7 @@ impl Story {
             voters,
             outcomes,
         } = shown;
-        if call.to_string() != line.call {
+        if branch_id.to_string() != line.call {
             return self.reject(format!("view {number} is of another call"));
         }
         let known = self.hashes.insert(number, hash);
@@ -403,7 +403,7 @@ impl Story {
         let people = seats.iter().chain(&absent).map(|(device, _)| *device);
         self.unbarred = people.filter(|device| !barred.contains(device)).collect();
         absent.iter().for_each(|(device, former)| self.introduce(&device.to_string(), former));
-        (self.name, self.family) = (name.to_string(), [vec![call], ancestors].concat());
+        (self.name, self.family) = (name.to_string(), [vec![branch_id], ancestors].concat());
         self.parted_at = parted_at;
         let last = number.0;
         let at = self.stretches.partition_point(|it| it.last < last);
@@ -425,7 +425,8 @@ impl Story {
         }
         // A closing or a regroup carries out an expulsion that the frozen call could not.
         // Only the parent's last list shows that it had not.
-        let parent = self.family.get(1).and_then(|call| others.get_key_value(&call.to_string()));
+        let parent =
+            self.family.get(1).and_then(|branch_id| others.get_key_value(&branch_id.to_string()));
         if let Some((id, parent)) = parent.filter(|(_, it)| last == 1 && it.leads_to(self)) {
             // The device may have passed through several of its successors.
             let rows = others.values().flat_map(|it| &it.rows);

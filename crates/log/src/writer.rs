@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use data_encoding::BASE64;
 use muster_host::lock;
-use muster_node::{CROWD, CallId, ChainLink, DeviceId, Passage, View, ViewNumber};
+use muster_node::{BranchId, CROWD, ChainLink, DeviceId, Passage, View, ViewNumber};
 
 use super::chain::Auditor;
 use super::files::{self, FOLDER, OpenLog, Reading, VERSION};
@@ -28,7 +28,7 @@ const MAX_SPARED: usize = 3 << 20;
 /// A crowd's views are so long that only one in this many is a spare.
 const CROWD_SPARE_EVERY: u32 = 32;
 
-pub struct LogNote(pub Moment, pub CallId, pub LogNews);
+pub struct LogNote(pub Moment, pub BranchId, pub LogNews);
 
 pub enum LogNews {
     Entry(LogEntry),
@@ -53,11 +53,11 @@ pub enum Paper {
 pub enum ToWriter {
     Note(Box<LogNote>),
     /// All the talk that has not ended, as far as it has got.
-    Talking(Vec<(Moment, CallId, LogEntry)>),
+    Talking(Vec<(Moment, BranchId, LogEntry)>),
     /// A recording has begun, and its row is among that talk.
     Hurry,
     /// The rows of all the notes that the peer holds, to be written if the log lacks them.
-    Held(Box<dyn Iterator<Item = (CallId, LogEntry)> + Send>),
+    Held(Box<dyn Iterator<Item = (BranchId, LogEntry)> + Send>),
     /// Some notes found the queue full.
     Overflowed,
     /// The last steps of each call that an earlier life has saved, and the view that they lead to.
@@ -79,12 +79,12 @@ pub struct LogWriter {
     /// What that was before the first line that is not synced, and that line's time.
     opening: Option<(Moment, Context)>,
     /// The view of each saved call of which this life has written nothing.
-    saved: BTreeMap<CallId, Arc<View>>,
+    saved: BTreeMap<BranchId, Arc<View>>,
     noted: Noted,
     /// The files of [`arrears`], which are deleted once all that waits is synced.
     arrears: BTreeSet<PathBuf>,
     /// The texts, alerts and presses that are not synced. No amount of other lines pushes them out.
-    precious: Vec<(Moment, CallId, LogEntry)>,
+    precious: Vec<(Moment, BranchId, LogEntry)>,
     /// Why the last try to save failed.
     trouble: Arc<Mutex<Option<String>>>,
     /// How many messages it has taken, and how many it had by the last sync.
@@ -97,8 +97,8 @@ pub struct LogWriter {
 #[derive(Clone, Default)]
 struct Context {
     /// The last view of each call that goes on.
-    views: BTreeMap<CallId, Arc<View>>,
-    papers: BTreeMap<(CallId, DeviceId, Paper), LogEntry>,
+    views: BTreeMap<BranchId, Arc<View>>,
+    papers: BTreeMap<(BranchId, DeviceId, Paper), LogEntry>,
 }
 
 impl Context {
@@ -189,8 +189,10 @@ impl LogWriter {
         self.taken += 1;
         match message {
             ToWriter::Talking(talk) => {
-                let talk = talk.into_iter().filter(|(_, call, it)| self.can_tell(call, it));
-                self.talking = Some(talk.map(|(time, call, it)| line(time, call, it)).collect());
+                let talk =
+                    talk.into_iter().filter(|(_, branch_id, it)| self.can_tell(branch_id, it));
+                self.talking =
+                    Some(talk.map(|(time, branch_id, it)| line(time, branch_id, it)).collect());
             }
             ToWriter::Saved(calls) => self.take_up(calls),
             ToWriter::Note(note) => self.add(*note),
@@ -214,23 +216,23 @@ impl LogWriter {
         let logged = if calls.is_empty() { BTreeMap::new() } else { last_views(&self.home) };
         let mut owed = Vec::new();
         for (mut steps, view) in calls {
-            let last = logged.get(&view.call());
+            let last = logged.get(&view.branch_id());
             steps.retain(|it| last.is_some_and(|last| it.view.number > *last));
-            owed.extend((!steps.is_empty()).then(|| (view.call(), steps)));
-            self.saved.insert(view.call(), view);
+            owed.extend((!steps.is_empty()).then(|| (view.branch_id(), steps)));
+            self.saved.insert(view.branch_id(), view);
         }
-        for (call, steps) in owed {
-            self.add(LogNote(Moment::now(), call, LogNews::Earlier(steps)));
-        }
-    }
-
-    fn add_late(&mut self, rows: Vec<(CallId, LogEntry)>) {
-        for (call, entry) in rows {
-            self.add(LogNote(Moment::now(), call, LogNews::Entry(entry)));
+        for (branch_id, steps) in owed {
+            self.add(LogNote(Moment::now(), branch_id, LogNews::Earlier(steps)));
         }
     }
 
-    fn add(&mut self, LogNote(time, call, news): LogNote) {
+    fn add_late(&mut self, rows: Vec<(BranchId, LogEntry)>) {
+        for (branch_id, entry) in rows {
+            self.add(LogNote(Moment::now(), branch_id, LogNews::Entry(entry)));
+        }
+    }
+
+    fn add(&mut self, LogNote(time, branch_id, news): LogNote) {
         if matches!(&news, LogNews::Entry(it) if it.note_key().is_some_and(|it| self.noted.has(&it)))
         {
             return;
@@ -241,13 +243,13 @@ impl LogWriter {
         }
         self.make_room(time);
         self.opening.get_or_insert_with(|| (time, self.context.clone()));
-        let base = self.resume(call, &news);
-        for entry in base.into_iter().chain(self.entries(call, news)) {
+        let base = self.resume(branch_id, &news);
+        for entry in base.into_iter().chain(self.entries(branch_id, news)) {
             entry.note_key().into_iter().for_each(|key| self.noted.handle_line(key));
-            let alone = entry.standing_alone(self.context.views.get(&call).map(Arc::as_ref));
+            let alone = entry.standing_alone(self.context.views.get(&branch_id).map(Arc::as_ref));
             self.spared += entry.proof().map_or(0, String::len);
-            self.precious.extend(alone.map(|it| (time, call, it)));
-            self.unwritten += &line(time, call, entry);
+            self.precious.extend(alone.map(|it| (time, branch_id, it)));
+            self.unwritten += &line(time, branch_id, entry);
         }
         // What fails stays in `unwritten`, for `save` to try again and to report.
         if self.write().is_err() && self.arrears.is_empty() {
@@ -267,7 +269,7 @@ impl LogWriter {
         (self.tail, self.opening, self.unwritten) = (None, None, String::new());
         self.noted.handle_lines_lost();
         let (mut used, mut precious) = (0, std::mem::take(&mut self.precious));
-        let length = |it: &(Moment, CallId, LogEntry)| line(it.0, it.1, it.2.clone()).len();
+        let length = |it: &(Moment, BranchId, LogEntry)| line(it.0, it.1, it.2.clone()).len();
         // A text is worth more than the proofs of others.
         if precious.iter().map(length).sum::<usize>() > MAX_UNWRITTEN / 2 {
             precious = precious.into_iter().map(|it| (it.0, it.1, it.2.without_proof())).collect();
@@ -277,16 +279,16 @@ impl LogWriter {
             used <= MAX_UNWRITTEN / 2
         });
         self.make_room(now);
-        for (time, call, entry) in Vec::from_iter(newest).into_iter().rev() {
-            self.add(LogNote(time, call, LogNews::Entry(entry)));
+        for (time, branch_id, entry) in Vec::from_iter(newest).into_iter().rev() {
+            self.add(LogNote(time, branch_id, LogNews::Entry(entry)));
         }
         self.admit_loss(now);
     }
 
     fn admit_loss(&mut self, time: Moment) {
         let none = self.context.views.is_empty().then_some(NOWHERE);
-        for call in Vec::from_iter(self.context.views.keys().copied().chain(none)) {
-            self.add(LogNote(time, call, LogNews::Entry(LogEntry::Lost)));
+        for branch_id in Vec::from_iter(self.context.views.keys().copied().chain(none)) {
+            self.add(LogNote(time, branch_id, LogNews::Entry(LogEntry::Lost)));
         }
     }
 
@@ -327,21 +329,24 @@ impl LogWriter {
     }
 
     /// A saved call may move or end with no further view. The log may lack the one that it has.
-    fn resume(&mut self, call: CallId, news: &LogNews) -> Option<LogEntry> {
+    fn resume(&mut self, branch_id: BranchId, news: &LogNews) -> Option<LogEntry> {
         if matches!(news, LogNews::Paper(..) | LogNews::Earlier(_)) {
             return None;
         }
-        let view = self.saved.remove(&call).filter(|_| !matches!(news, LogNews::View { .. }))?;
-        self.context.views.insert(call, view.clone());
+        let view =
+            self.saved.remove(&branch_id).filter(|_| !matches!(news, LogNews::View { .. }))?;
+        self.context.views.insert(branch_id, view.clone());
         Some(link(&ChainLink::base(view), None, true))
     }
 
-    fn entries(&mut self, call: CallId, news: LogNews) -> Vec<LogEntry> {
+    fn entries(&mut self, branch_id: BranchId, news: LogNews) -> Vec<LogEntry> {
         match news {
             LogNews::View { passage, late } => {
                 let is_seated = |device| passage.view.seat(&device).is_some();
-                self.context.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
-                let last = self.context.views.insert(call, passage.view.clone());
+                self.context
+                    .papers
+                    .retain(|(of, device, _), _| *of != branch_id || is_seated(*device));
+                let last = self.context.views.insert(branch_id, passage.view.clone());
                 self.links(&passage, last.as_deref(), late)
             }
             LogNews::Earlier(passages) => {
@@ -349,19 +354,21 @@ impl LogWriter {
                 for passage in passages.iter().filter(|it| it.is_signed()) {
                     entries.extend(self.links(passage, last.replace(&*passage.view), true));
                 }
-                let own = self.context.views.get(&call).cloned();
+                let own = self.context.views.get(&branch_id).cloned();
                 entries.extend(own.map(|it| link(&ChainLink::base(it), None, true)));
                 entries
             }
             LogNews::Paper(device, kind, paper) => {
-                self.context.papers.insert((call, device, kind), paper.clone());
+                self.context.papers.insert((branch_id, device, kind), paper.clone());
                 vec![paper]
             }
             LogNews::Entry(LogEntry::Ended) => {
-                self.context.papers.retain(|(of, ..), _| *of != call);
-                Vec::from_iter(self.context.views.remove(&call).map(|_| LogEntry::Ended))
+                self.context.papers.retain(|(of, ..), _| *of != branch_id);
+                Vec::from_iter(self.context.views.remove(&branch_id).map(|_| LogEntry::Ended))
             }
-            LogNews::Entry(other) => Vec::from_iter(self.can_tell(&call, &other).then_some(other)),
+            LogNews::Entry(other) => {
+                Vec::from_iter(self.can_tell(&branch_id, &other).then_some(other))
+            }
         }
     }
 
@@ -378,8 +385,10 @@ impl LogWriter {
     }
 
     /// A join that came to nothing is no part of any call's story, unless somebody was heard there.
-    fn can_tell(&self, call: &CallId, entry: &LogEntry) -> bool {
-        self.context.views.contains_key(call) || entry.speaker().is_some() || *call == NOWHERE
+    fn can_tell(&self, branch_id: &BranchId, entry: &LogEntry) -> bool {
+        self.context.views.contains_key(branch_id)
+            || entry.speaker().is_some()
+            || *branch_id == NOWHERE
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -445,14 +454,14 @@ impl ToWriter {
 }
 
 /// The number of each call's highest view in the newest file. That file repeats every call that goes on.
-fn last_views(home: &Path) -> BTreeMap<CallId, ViewNumber> {
+fn last_views(home: &Path) -> BTreeMap<BranchId, ViewNumber> {
     let (mut chains, mut last) = (BTreeMap::<String, Auditor>::new(), BTreeMap::new());
     for LogLine { call, entry, version, .. } in files::newest_lines(home) {
         if let LogEntry::Link { link, .. } = entry
             && let Ok(link) = BASE64.decode(link.as_bytes())
             && let Ok(view) = chains.entry(call).or_default().follow(version, &link, false)
         {
-            last.entry(view.call)
+            last.entry(view.branch_id)
                 .and_modify(|it| *it = view.number.max(*it))
                 .or_insert(view.number);
         }
@@ -460,8 +469,14 @@ fn last_views(home: &Path) -> BTreeMap<CallId, ViewNumber> {
     last
 }
 
-fn line(time: Moment, call: CallId, entry: LogEntry) -> String {
-    files::stored(&LogLine { at: time, call: call.to_string(), entry, version: VERSION, gaps: 0 })
+fn line(time: Moment, branch_id: BranchId, entry: LogEntry) -> String {
+    files::stored(&LogLine {
+        at: time,
+        call: branch_id.to_string(),
+        entry,
+        version: VERSION,
+        gaps: 0,
+    })
 }
 
 fn text(link: &ChainLink) -> String {
@@ -489,7 +504,7 @@ mod tests {
         let mut writer = LogWriter::new(home.path(), Arc::default());
         let starts_afresh = |number: &u8| {
             let paper = LogNews::Paper(DeviceId([*number; 32]), Paper::Card, LogEntry::InTouch);
-            writer.take(ToWriter::Note(LogNote(Moment::now(), CallId([0; 16]), paper).into()));
+            writer.take(ToWriter::Note(LogNote(Moment::now(), BranchId([0; 16]), paper).into()));
             assert!(!writer.save());
             writer.tail.is_none()
         };

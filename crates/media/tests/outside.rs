@@ -3,7 +3,7 @@
 //! The outsider shares no cryptography with Muster. Its MLS is `openmls`, its primitives are
 //! RustCrypto's, and its SFrame is written out below from RFC 9605.
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Random};
 use muster_keys::{Epoch, Holder, Keying, Keyring};
 use muster_media::{Frame, FrameKey};
 use muster_membership::{Charter, Content, Seat, View, ViewNumber};
@@ -12,7 +12,7 @@ use openmls::prelude::*;
 use openmls_basic_credential::SignatureKeyPair;
 use openmls_rust_crypto::{OpenMlsRustCrypto, RustCrypto};
 
-const CALL: CallId = CallId([7; 16]);
+const CALL: BranchId = BranchId([7; 16]);
 const OUTSIDER: u8 = 100;
 
 #[test]
@@ -120,7 +120,7 @@ impl Call {
             hang_ups: 0,
             lines: Default::default(),
             charter: Charter {
-                call: CALL,
+                branch_id: CALL,
                 name: name(),
                 ask: false,
                 rung: false,

@@ -1,6 +1,6 @@
 //! What this member has signed and wishes for: its leave, a change of the tickets, a guest's entry, or a merge.
 
-use muster_base::{CallId, DeviceId, Identity};
+use muster_base::{BranchId, DeviceId, Identity};
 use muster_consensus::{Act, Change, SignedAct};
 
 use crate::{View, ViewNumber};
@@ -32,9 +32,9 @@ impl Acts {
     }
 
     /// Signs `act`. False if we have.
-    pub fn sign(&mut self, call: CallId, act: Act, identity: &Identity) -> bool {
+    pub fn sign(&mut self, branch_id: BranchId, act: Act, identity: &Identity) -> bool {
         let is_new = !self.any(|it| *it == act);
-        self.signed.extend(is_new.then(|| SignedAct::new(call, act, identity)));
+        self.signed.extend(is_new.then(|| SignedAct::new(branch_id, act, identity)));
         is_new
     }
 

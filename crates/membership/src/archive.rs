@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_base::{CallId, Digest, wire};
+use muster_base::{BranchId, Digest, wire};
 use muster_consensus::Absentee;
 
 use crate::history::{Certified, Chain, History};
@@ -37,7 +37,7 @@ pub(crate) struct Archive {
     /// How much the disk holds, pages that have since been dropped included.
     written: usize,
     /// Those of the calls whose closings have led to this one, oldest first. They share our file.
-    closed: Vec<(CallId, Archive)>,
+    closed: Vec<(BranchId, Archive)>,
 }
 
 /// More of a call's long chain, for a file of its own. Losing it costs only traffic.
@@ -86,11 +86,11 @@ impl Archive {
     }
 
     /// Takes back the pages of the file of call `own`, up to the first that is damaged.
-    pub fn restore(&mut self, own: CallId, file: &[u8]) {
+    pub fn restore(&mut self, own: BranchId, file: &[u8]) {
         let (unwritten, mut rest) = (self.unwritten.len(), file);
         while let Some((page, more)) = unframe(rest) {
-            match page.call().filter(|call| *call != own) {
-                Some(call) => self.closed_mut(call).add(&page),
+            match page.branch_id().filter(|branch_id| *branch_id != own) {
+                Some(branch_id) => self.closed_mut(branch_id).add(&page),
                 None => self.add(&page),
             }
             rest = more;
@@ -101,7 +101,7 @@ impl Archive {
     }
 
     /// Takes over the pages of `parent`, whose call is closed, that come before view `until`.
-    pub fn inherit(&mut self, parent: &Self, call: CallId, until: ViewNumber) {
+    pub fn inherit(&mut self, parent: &Self, branch_id: BranchId, until: ViewNumber) {
         let mut parent = parent.clone();
         if let Some((open, _)) = parent.open.take() {
             parent.add(&open);
@@ -109,7 +109,7 @@ impl Archive {
         parent.pages.retain(|(first, _), _| *first < until);
         parent.bytes = parent.pages.values().map(Vec::len).sum();
         self.closed = std::mem::take(&mut parent.closed);
-        self.closed.push((call, parent));
+        self.closed.push((branch_id, parent));
         while self.closed_bytes() > ARCHIVE_BYTES {
             self.closed.remove(0);
         }
@@ -119,8 +119,8 @@ impl Archive {
     }
 
     /// What is left of a call whose closing has led to this one.
-    pub fn closed(&self, call: CallId) -> Option<&Self> {
-        self.closed.iter().find(|(it, _)| *it == call).map(|(_, closed)| closed)
+    pub fn closed(&self, branch_id: BranchId) -> Option<&Self> {
+        self.closed.iter().find(|(it, _)| *it == branch_id).map(|(_, closed)| closed)
     }
 
     /// The closed calls' page at this place among them all.
@@ -128,10 +128,10 @@ impl Archive {
         wire::decode(self.closed.iter().flat_map(|(_, closed)| closed.pages.values()).nth(at)?)
     }
 
-    /// Keeps a page of the closed `call`, if there is room.
-    pub fn add_closed(&mut self, call: CallId, page: &Chain) {
+    /// Keeps a page of the closed `branch_id`, if there is room.
+    pub fn add_closed(&mut self, branch_id: BranchId, page: &Chain) {
         if self.closed_bytes() < ARCHIVE_BYTES {
-            self.closed_mut(call).add(page);
+            self.closed_mut(branch_id).add(page);
         }
     }
 
@@ -223,9 +223,9 @@ impl Archive {
         self.closed.iter().map(|(_, closed)| closed.bytes).sum()
     }
 
-    fn closed_mut(&mut self, call: CallId) -> &mut Self {
-        let at = self.closed.iter().position(|(it, _)| *it == call).unwrap_or_else(|| {
-            self.closed.push((call, Self::default()));
+    fn closed_mut(&mut self, branch_id: BranchId) -> &mut Self {
+        let at = self.closed.iter().position(|(it, _)| *it == branch_id).unwrap_or_else(|| {
+            self.closed.push((branch_id, Self::default()));
             self.closed.len() - 1
         });
         &mut self.closed[at].1

@@ -1,7 +1,7 @@
 //! A card holder's word that a view is of its channel's call. Guests keep one, and show it to card holders
 //! who have never met them. Those then believe what follows from that view, as any returner does.
 
-use muster_base::{CallId, DeviceId, Identity, Signature, Time, wire};
+use muster_base::{BranchId, DeviceId, Identity, Signature, Time, wire};
 use muster_consensus::Print;
 use muster_org::{Channel, OrgId, Pass};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ const TRIES: usize = 4;
 /// It fills most of an answer, so it is sent in place of one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Endorsement {
-    pub view: (CallId, ViewNumber, Print),
+    pub view: (BranchId, ViewNumber, Print),
     pub device: DeviceId,
     pub pass: Pass,
     signature: Signature,
@@ -26,7 +26,7 @@ pub(crate) struct Endorsement {
 
 impl Endorsement {
     pub fn of(view: &View, identity: &Identity, pass: Pass) -> Self {
-        let view = (view.call(), view.number, view.print());
+        let view = (view.branch_id(), view.number, view.print());
         Self { view, device: identity.device(), pass, signature: identity.sign(PURPOSE, &view) }
     }
 
@@ -87,7 +87,7 @@ mod tests {
         let (name, callsign) = ("Ann".parse().unwrap(), "K1".parse().unwrap());
         let channels = (0..MAX_CHANNELS).map(channel).collect();
         let card = office.card(&Person { name, callsign, channels }, 0);
-        let view = (CallId([7; 16]), ViewNumber(u32::MAX), Print::default());
+        let view = (BranchId([7; 16]), ViewNumber(u32::MAX), Print::default());
         let signed_by = |identity: &Identity| Endorsement {
             view,
             device: identity.device(),
@@ -98,7 +98,7 @@ mod tests {
         assert!(wire::encode(&good).len() <= muster_net::MAX_ANSWER);
         assert!(good.is_for(org, &channel(0)) && !good.is_for(org, &channel(MAX_CHANNELS)));
         assert!(!signed_by(&Identity::from_seed(&[2; 32])).is_for(org, &channel(0)));
-        let moved = Endorsement { view: (CallId([8; 16]), view.1, view.2), ..good };
+        let moved = Endorsement { view: (BranchId([8; 16]), view.1, view.2), ..good };
         assert!(!moved.is_for(org, &channel(0)));
     }
 }

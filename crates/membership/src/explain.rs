@@ -1,13 +1,13 @@
 //! Tells `tracing` how the vote goes. Each case picks its fields, since some traces hold keys.
 
-use muster_base::CallId;
+use muster_base::BranchId;
 use tracing::info;
 
 use crate::Trace;
 
 /// Only the start of an id is shown, since the whole gets a knock answered.
-pub(crate) fn trace(call: CallId, trace: &Trace) {
-    let branch = format_args!("{call:.4}");
+pub(crate) fn trace(branch_id: BranchId, trace: &Trace) {
+    let branch = format_args!("{branch_id:.4}");
     match trace {
         Trace::Proposed(view) => info!(branch, view = view.number.0, "proposed"),
         Trace::VoteSaved(view, _) => info!(branch, view = view.number.0, "vote saved"),

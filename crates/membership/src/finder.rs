@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, Time, ms};
+use muster_base::{BranchId, Time, ms};
 
 use crate::Ticket;
 use crate::lookout::Lookout;
@@ -34,9 +34,9 @@ pub(crate) struct Finder {
     /// Where a relative's knock, or else a datagram that we could not open, came from.
     caller: Option<SocketAddr>,
     /// A relative that goes before us, by the word of strangers, and since when.
-    unvouched: Option<(CallId, Time)>,
+    unvouched: Option<(BranchId, Time)>,
     /// A relative that goes after us, and since when we have left it to find the way.
-    straying: Option<(CallId, Time)>,
+    straying: Option<(BranchId, Time)>,
     /// When we last left a relative to our leader.
     deferred_at: Option<Time>,
     /// When our camp was last told the way to one, by us or by another.
@@ -78,14 +78,14 @@ impl Finder {
 
     /// Notes a relative for which nothing vouches. True once that has lasted, so that only a ticket
     /// can lead there.
-    pub fn note_unvouched(&mut self, now: Time, relative: CallId) -> bool {
+    pub fn note_unvouched(&mut self, now: Time, relative: BranchId) -> bool {
         self.unvouched.take_if(|(_, since)| now - *since >= REPORT_EVERY);
         let (known, since) = *self.unvouched.get_or_insert((relative, now));
         known == relative && now - since > UNVOUCHED_FOR
     }
 
     /// Notes a relative that goes after us. True each time that it should have come by now.
-    pub fn note_straying(&mut self, now: Time, relative: CallId) -> bool {
+    pub fn note_straying(&mut self, now: Time, relative: BranchId) -> bool {
         let overdue = self.straying.take_if(|(_, since)| now - *since >= COMES_WITHIN);
         self.straying.get_or_insert((relative, now));
         overdue.is_some_and(|(it, _)| it == relative)

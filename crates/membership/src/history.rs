@@ -5,7 +5,7 @@ mod planning;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, wire};
+use muster_base::{BranchId, DeviceId, wire};
 pub(crate) use muster_consensus::Certified;
 use muster_consensus::{MAX_AHEAD, Step};
 use muster_net::CROWD;
@@ -44,8 +44,8 @@ pub(crate) struct Chain {
 
 impl Chain {
     /// Its call, if it brings its base along.
-    pub fn call(&self) -> Option<CallId> {
-        self.base.as_ref().map(|base| base.call())
+    pub fn branch_id(&self) -> Option<BranchId> {
+        self.base.as_ref().map(|base| base.branch_id())
     }
 
     /// The view that it leads to.

@@ -19,7 +19,7 @@ impl Keepsakes {
     /// Takes those of a membership that has `ended`.
     pub fn keep(&mut self, ended: &Membership) {
         if let Some(kept) = ended.keepsake() {
-            self.0.retain(|(view, _)| view.call() != ended.call());
+            self.0.retain(|(view, _)| view.branch_id() != ended.branch_id());
             self.0.truncate(KEPT - 1);
             self.0.push_front(kept);
         }
@@ -27,7 +27,8 @@ impl Keepsakes {
 
     /// Hands them to one that is `joining`.
     pub fn give(&self, joining: &mut Membership) {
-        if let Some(kept) = self.0.iter().find(|(view, _)| view.call() == joining.call()) {
+        if let Some(kept) = self.0.iter().find(|(view, _)| view.branch_id() == joining.branch_id())
+        {
             joining.take_keepsake(kept.clone());
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_base::{CallId, Time, ms};
+use muster_base::{BranchId, Time, ms};
 
 use crate::{Course, Heading, TELL_BY, ViewNumber};
 
@@ -18,7 +18,7 @@ pub(crate) struct Merger {
     /// The same view, if we have gone that way and come back.
     void: ViewNumber,
     /// Where the guide has gone on to from there, by further votes.
-    onward: Option<CallId>,
+    onward: Option<BranchId>,
     shows_at: Time,
     /// When somebody who has a seat there last showed us the way.
     led_at: Time,
@@ -30,7 +30,7 @@ impl Merger {
         course.heading.as_ref().filter(|_| course.since != self.void)
     }
 
-    pub fn leads_to(&self, course: &Course, relative: CallId) -> bool {
+    pub fn leads_to(&self, course: &Course, relative: BranchId) -> bool {
         self.heading(course).is_some_and(|it| it.to == relative || self.onward == Some(relative))
     }
 
@@ -59,7 +59,7 @@ impl Merger {
 
     /// Takes the guide's word that it has gone on to `relative`, unless that comes too late. Gives
     /// whether it is news.
-    pub fn handle_onward(&mut self, now: Time, relative: CallId) -> Option<bool> {
+    pub fn handle_onward(&mut self, now: Time, relative: BranchId) -> Option<bool> {
         (now - self.seen.1 < MERGE_LASTS).then(|| self.onward.replace(relative) != Some(relative))
     }
 

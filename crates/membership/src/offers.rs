@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, Random, Retry, Time, ms};
+use muster_base::{BranchId, Random, Retry, Time, ms};
 
 use crate::Ticket;
 use crate::tuning::REPEAT_EVERY;
@@ -59,7 +59,7 @@ impl Offers {
     /// is still in it.
     pub fn hear(&mut self, now: Time, ticket: Ticket) {
         match &mut self.best {
-            Some(offer) if offer.ticket.call() == ticket.call() => {
+            Some(offer) if offer.ticket.branch_id() == ticket.branch_id() => {
                 (offer.ticket, offer.heard_at) = (ticket, now)
             }
             Some(offer)
@@ -74,8 +74,8 @@ impl Offers {
     }
 
     /// Withdraws the offer if it is of `branch`.
-    pub fn take(&mut self, branch: CallId) -> Option<Ticket> {
-        Some(self.best.take_if(|offer| offer.ticket.call() == branch)?.ticket)
+    pub fn take(&mut self, branch: BranchId) -> Option<Ticket> {
+        Some(self.best.take_if(|offer| offer.ticket.branch_id() == branch)?.ticket)
     }
 
     pub fn clear(&mut self) {
@@ -87,16 +87,16 @@ impl Offers {
     }
 
     /// Shows or hides it. Gives its branch if that is news to the person.
-    pub fn set_shown(&mut self, shown: bool) -> Option<CallId> {
+    pub fn set_shown(&mut self, shown: bool) -> Option<BranchId> {
         let offer = self.best.as_mut()?;
         offer.told |= shown;
-        (!std::mem::replace(&mut offer.shown, shown) && shown).then(|| offer.ticket.call())
+        (!std::mem::replace(&mut offer.shown, shown) && shown).then(|| offer.ticket.branch_id())
     }
 
     /// The way to `branch`, if that has just been heard of and our side is due to be told.
-    pub fn pass_on(&mut self, now: Time, branch: CallId) -> Option<Ticket> {
+    pub fn pass_on(&mut self, now: Time, branch: BranchId) -> Option<Ticket> {
         let offer = self.best.as_mut().filter(|offer| {
-            (offer.ticket.call(), offer.heard_at) == (branch, now)
+            (offer.ticket.branch_id(), offer.heard_at) == (branch, now)
                 && offer.passed_on_at.is_none_or(|at| now - at >= PASS_ON_EVERY)
         })?;
         offer.passed_on_at = Some(now);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId};
+use muster_base::{BranchId, DeviceId};
 use muster_consensus::{Motion, PollId};
 use muster_keys::EpochSecret;
 use muster_net::{Fact, Health, Net};
@@ -62,7 +62,7 @@ pub enum Lead {
     /// The same, and we have just learnt that the branch has voted to go there, or how we get in.
     Headed(Ticket, DeviceId),
     /// Such a relative is said to be in reach, and only a ticket from its people can lead there.
-    Apart(CallId),
+    Apart(BranchId),
     /// Somebody seeks the call, at a gate that relatives share, and this branch has been given up.
     Unanswered(Box<muster_net::Knock>),
 }
@@ -119,12 +119,12 @@ pub enum Event {
     /// Another member has regrouped this call. Regrouping now follows it.
     RegroupOffered {
         /// The successor.
-        successor: CallId,
+        successor: BranchId,
     },
     /// This peer goes on in another call: it regrouped, or its ticket led there.
     Moved {
         /// The call to use from now on.
-        successor: CallId,
+        successor: BranchId,
     },
     /// Somebody other than its issuer has led an old ticket here. That may be an expelled member, so
     /// the peer listens, and sends no audio until a fresh press.
@@ -310,7 +310,7 @@ pub struct Poll {
 #[derive(Clone, Debug)]
 pub struct CallStatus {
     /// The call's id.
-    pub call: CallId,
+    pub branch_id: BranchId,
     /// Whom the person is asked to let in.
     pub doubted: Vec<crate::Doubted>,
     /// The channel that it is a call of, or stands in for. None for another organisation's than the
@@ -328,7 +328,7 @@ pub struct CallStatus {
     /// The open questions.
     pub polls: Vec<Poll>,
     /// A successor that regrouping would follow.
-    pub regroup_offer: Option<CallId>,
+    pub regroup_offer: Option<BranchId>,
     /// Why a join or leave waits.
     pub refusal: Option<Refusal>,
     /// Whether the members' people are being asked to admit this peer.
@@ -429,7 +429,7 @@ pub enum Trace {
     /// Which incarnation this peer is. It follows the first view that the peer has.
     Incarnation(muster_base::Incarnation),
     /// This peer asks for a silent seat in that relative, for a merge.
-    Scouts(CallId),
+    Scouts(BranchId),
     /// In a branch that is not its person's, where questions make no events, this peer says yes to expelling that device.
     Agrees(DeviceId),
     /// Its person lets that device in.

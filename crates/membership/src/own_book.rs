@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Time, ms};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Time, ms};
 use muster_book::Book;
 use muster_consensus::{HangUp, Lesson, Listing, MAX_ELSEWHERE, MAX_LESSON, Stay};
 use serde::{Deserialize, Serialize};
@@ -89,16 +89,16 @@ impl OwnBook {
     /// Takes the names on the roll of the branch that we have left at view `last`, into the branch of `view`.
     pub fn take_names(&mut self, now: Time, view: &View, (earlier, last): (&Self, &View)) {
         // A list that the new branch stems from leaves nobody behind: whom that lacks has hung up since.
-        let is_news = |call, number| view.moves_since(call, number).is_none();
+        let is_news = |branch_id, number| view.moves_since(branch_id, number).is_none();
         let is_inherited = |it: &Listing| {
             last.absentee(&it.stay.device).is_some_and(|it| it.dropped && it.since.0 == 0)
         };
         let mut parent = last.charter.ancestors.iter().take(1).filter(|it| it.1.print.is_some());
-        let has_old_list = parent.any(|(call, parting)| !is_news(*call, parting.number));
+        let has_old_list = parent.any(|(branch_id, parting)| !is_news(*branch_id, parting.number));
         let missing = last.missing().filter(|it| !(has_old_list && is_inherited(it)));
         let seated = last.seats.iter().map(|seat| (Listing::from(&**seat), now + FOLLOWING));
         let roll = missing.map(|it| (it, now)).chain(seated);
-        let roll = roll.filter(|_| is_news(last.call(), last.number));
+        let roll = roll.filter(|_| is_news(last.branch_id(), last.number));
         self.add_names(earlier.left_behind.iter().cloned().chain(roll));
     }
 
@@ -149,12 +149,12 @@ impl OwnBook {
         // An old disk has brought that stay back. Its person is here, and must be missed if it drops out.
         let is_seated = |it: Stay| view.seat(&it.device).is_some_and(|seat| seat.stay == it.id);
         self.forget(|it| has_dropped_the_dead && it.stays().any(is_seated));
-        let ended = view.missing().filter_map(|it| self.proof(view.call(), it.stay));
+        let ended = view.missing().filter_map(|it| self.proof(view.branch_id(), it.stay));
         let hang_ups = Vec::from_iter(ended.cloned());
         let is_back = |name: &Listing| hang_ups.iter().any(|it| it.device() == name.stay.device);
         let mut names = self.left_behind.clone();
         names.retain(|(it, _)| view.lacks(it) || is_back(it));
-        names.retain(|(it, _)| self.proof(view.call(), it.stay).is_none());
+        names.retain(|(it, _)| self.proof(view.branch_id(), it.stay).is_none());
         if names.len() < self.left_behind.len() {
             self.left_behind.clone_from(&names);
             self.touch();
@@ -204,9 +204,9 @@ impl OwnBook {
         SavedBook { starts_afresh, rows, left_behind, gap: self.fetching.gap() }
     }
 
-    /// The hang-up that has ended `stay`, if it is well signed for `call`.
-    fn proof(&self, call: CallId, stay: Stay) -> Option<&HangUp> {
-        let ends = |it: &&HangUp| it.stays().any(|it| it == stay) && it.is_signed(call);
+    /// The hang-up that has ended `stay`, if it is well signed for `branch_id`.
+    fn proof(&self, branch_id: BranchId, stay: Stay) -> Option<&HangUp> {
+        let ends = |it: &&HangUp| it.stays().any(|it| it == stay) && it.is_signed(branch_id);
         self.book.is_cut(stay).then(|| self.proofs.values().find(ends))?
     }
 

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD;
-use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 use muster_consensus::Link;
 pub(crate) use muster_consensus::Print;
 use muster_keys::Holder;
@@ -25,7 +25,7 @@ const CHECK_BYTES: usize = 3;
 /// An invitation to one call. Whoever holds it may ask to join, so it is a secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
-    pub(crate) call: CallId,
+    pub(crate) branch_id: BranchId,
     pub(crate) secret: TicketSecret,
     /// The issuer's view: it dates a request without a round trip.
     pub(crate) issued: ViewNumber,
@@ -85,7 +85,7 @@ impl Ticket {
     /// Leads to as many of `addresses` as fit, in order. `issued` is the issuer's view, with its
     /// [`View::print`].
     pub(crate) fn new(
-        call: CallId,
+        branch_id: BranchId,
         secret: TicketSecret,
         (device, incarnation): Holder,
         (issued, view): (ViewNumber, Print),
@@ -94,7 +94,7 @@ impl Ticket {
         let (device, incarnation, places) =
             (mark(&secret.key().device(), &device), start(&incarnation.0), Vec::new());
         let mut ticket =
-            Self { call, secret, issued, asks: false, view, incarnation, device, places };
+            Self { branch_id, secret, issued, asks: false, view, incarnation, device, places };
         ticket.lead_to(addresses, MAX_CHARS);
         ticket
     }
@@ -158,8 +158,8 @@ impl Ticket {
     }
 
     /// The call that it admits to.
-    pub fn call(&self) -> CallId {
-        self.call
+    pub fn branch_id(&self) -> BranchId {
+        self.branch_id
     }
 
     /// Where it leads.
@@ -252,8 +252,8 @@ impl Giver {
 }
 
 /// The gate of the ticket with this `public` half.
-pub(crate) fn ticket_gate(public: &DeviceId) -> CallId {
-    CallId(start(&Digest::of("muster ticket gate", public).0))
+pub(crate) fn ticket_gate(public: &DeviceId) -> BranchId {
+    BranchId(start(&Digest::of("muster ticket gate", public).0))
 }
 
 /// How the ticket with this `public` half names its issuer. There is room for few bytes, so they depend
@@ -343,7 +343,7 @@ mod tests {
         let (issuer, other) = (DeviceId([7; 32]), DeviceId([8; 32]));
         let secret = TicketSecret::new(&mut muster_base::Random::from_seed([1; 32]));
         let (holder, issued) = ((issuer, Incarnation([9; 32])), (ViewNumber(1), Print::default()));
-        let ticket = Ticket::new(CallId([1; 16]), secret, holder, issued, []);
+        let ticket = Ticket::new(BranchId([1; 16]), secret, holder, issued, []);
         assert!(ticket.is_by(&issuer) && !ticket.is_by(&other));
         assert!(!Ticket { device: start(&issuer.0), ..ticket }.is_by(&issuer));
     }

@@ -9,7 +9,7 @@ mod tracker;
 use std::borrow::Cow;
 use std::cmp::Reverse;
 
-use muster_base::{CallId, DeviceId, wire};
+use muster_base::{BranchId, DeviceId, wire};
 use muster_consensus::{Legacy, MAX_ANCESTORS};
 use serde::{Deserialize, Serialize};
 
@@ -39,13 +39,13 @@ impl Trail {
     }
 
     /// Whether one of those is of `branch`.
-    pub fn closes(&self, branch: CallId) -> bool {
-        self.closings().any(|it| it.charter().call == branch)
+    pub fn closes(&self, branch: BranchId) -> bool {
+        self.closings().any(|it| it.charter().branch_id == branch)
     }
 
     /// The branches for which knocks are answered, newest first.
-    pub fn gates(&self) -> impl Iterator<Item = CallId> {
-        self.stretches.iter().rev().map(|it| it.charter().call)
+    pub fn gates(&self) -> impl Iterator<Item = BranchId> {
+        self.stretches.iter().rev().map(|it| it.charter().branch_id)
     }
 
     /// The trail of the successor that one more `closing` makes. No vote to merge has named that.
@@ -72,7 +72,7 @@ impl Trail {
         self.stretches.push(closing);
         self.stretches.sort_by_key(|it| {
             let mut ancestors = view.charter.ancestors.iter();
-            let age = ancestors.position(|(call, _)| *call == it.charter().call);
+            let age = ancestors.position(|(branch_id, _)| *branch_id == it.charter().branch_id);
             Reverse(age.unwrap_or(MAX_ANCESTORS))
         });
         self.trim();
@@ -84,11 +84,11 @@ impl Trail {
     pub fn end_of(
         &self,
         archive: &Archive,
-        branch: CallId,
+        branch: BranchId,
         asker: &DeviceId,
         view: &View,
     ) -> Option<Cow<'_, Stretch>> {
-        let stretch = self.stretches.iter().find(|it| it.charter().call == branch)?;
+        let stretch = self.stretches.iter().find(|it| it.charter().branch_id == branch)?;
         let mut roll = stretch.deed().into_iter().flat_map(|deed| &deed.closing.roll);
         let belongs = view.seat(asker).is_some() || view.dropped(asker);
         let is_unknown = view.absentee(asker).is_none() && !view.barred.contains(asker);
@@ -96,9 +96,13 @@ impl Trail {
         if belongs || is_behind || roll.any(|entry| entry.seat.device == *asker) {
             return Some(Cow::Borrowed(stretch));
         }
-        let mut onward = self.closings().skip_while(|it| it.charter().call != branch);
+        let mut onward = self.closings().skip_while(|it| it.charter().branch_id != branch);
         let end = onward.find(|it| it.removes(asker))?.until_bar_of(archive, asker)?;
-        Some(if end.charter().call == branch { Cow::Owned(end) } else { Cow::Borrowed(stretch) })
+        Some(if end.charter().branch_id == branch {
+            Cow::Owned(end)
+        } else {
+            Cow::Borrowed(stretch)
+        })
     }
 
     /// The way on from view `have` of `branch`, through as many closings as `asker` may see and one
@@ -106,17 +110,17 @@ impl Trail {
     pub fn way_from(
         &self,
         archive: &Archive,
-        (branch, have): (CallId, ViewNumber),
+        (branch, have): (BranchId, ViewNumber),
         asker: &DeviceId,
         view: &View,
     ) -> Option<Vec<Stage>> {
         let stretch = self.end_of(archive, branch, asker, view)?;
         let first = stretch.from(have).or_else(|| stretch.approach(archive, have))?;
         let mut bytes = wire::encode(&first).len();
-        let later = self.closings().skip_while(|it| it.charter().call != branch).skip(1);
+        let later = self.closings().skip_while(|it| it.charter().branch_id != branch).skip(1);
         let later = later.filter(|_| first.deed.is_some()).map_while(|it| {
             let stage =
-                self.end_of(archive, it.charter().call, asker, view)?.from(ViewNumber(1))?;
+                self.end_of(archive, it.charter().branch_id, asker, view)?.from(ViewNumber(1))?;
             bytes += wire::encode(&stage).len();
             (bytes < 2 * BATCH_BYTES).then_some(stage)
         });

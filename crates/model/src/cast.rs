@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 use muster_consensus::{
     Ballot, BallotPromise, Canvass, Change, Charter, Content, Mandate, Proposal, Question, Seat,
     Step, Tally, View, ViewNumber, Vote, Voter, Warrant, Warranted,
@@ -95,8 +95,9 @@ pub(crate) fn first_view(members: u8) -> View {
         kind: Default::default(),
         since: ViewNumber(1),
     };
-    let (call, ancestors) = (CallId([0; 16]), Vec::new());
-    let charter = Charter { call, name: name(), ask: false, rung: false, channel: None, ancestors };
+    let (branch_id, ancestors) = (BranchId([0; 16]), Vec::new());
+    let charter =
+        Charter { branch_id, name: name(), ask: false, rung: false, channel: None, ancestors };
     let mut first = Content::first(charter, (0..members).map(seat).map(Arc::new).collect());
     first.open_ticket(DeviceId([0; 32]));
     View::check(first).expect("a sound view")
@@ -108,8 +109,8 @@ pub(crate) fn step(view: &View, wish: Wish, mark: u8) -> Arc<Step> {
         let subject = &view.seats[usize::from(out)];
         let question = Question::expel(subject.device, subject.name.clone(), 0);
         let others = (0..view.seats.len() as u8).filter(|seat| *seat != out);
-        let yeses =
-            others.map(|seat| (seat.into(), question.answer(view.call(), true, &identity(seat))));
+        let yeses = others
+            .map(|seat| (seat.into(), question.answer(view.branch_id(), true, &identity(seat))));
         changes.push(Change::Expel(Mandate { yeses: yeses.collect(), question }));
         leader = identity(u8::from(out == 0)).device();
     }

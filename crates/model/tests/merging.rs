@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
-use muster_base::{CallId, Digest, Identity, Incarnation};
+use muster_base::{BranchId, Digest, Identity, Incarnation};
 use muster_consensus::{
     Act, Change, Charter, Content, Heading, Mandate, Question, Seat, SignedAct, Step, View,
     ViewNumber,
@@ -78,8 +78,8 @@ struct Member {
     act: Option<(usize, Motion)>,
 }
 
-fn id(branch: usize) -> CallId {
-    CallId([0; 16]).origin().branch(CallId([branch as u8 + 1; 16]))
+fn id(branch: usize) -> BranchId {
+    BranchId([0; 16]).call_id().branch(BranchId([branch as u8 + 1; 16]))
 }
 
 impl Branch {
@@ -110,7 +110,7 @@ impl Model {
         let first = |branch| {
             let (name, (ask, rung, channel, ancestors)) =
                 ("x".parse().unwrap(), Default::default());
-            let charter = Charter { call: id(branch), name, ask, rung, channel, ancestors };
+            let charter = Charter { branch_id: id(branch), name, ask, rung, channel, ancestors };
             let mut first = Content::first(charter, devices.iter().enumerate().map(seat).collect());
             first.open_ticket(devices[0].device());
             View::check(first).unwrap()
@@ -133,7 +133,7 @@ impl Model {
                     (signer.device(), Incarnation([0; 32]), Default::default());
                 let heading = to.map(|to| Heading { to: id(to), guide, incarnation, anchor });
                 Change::Act(SignedAct::new(
-                    view.call(),
+                    view.branch_id(),
                     Act::Head(ViewNumber(basis), heading),
                     signer,
                 ))

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::net::SocketAddr;
 
-use muster_base::{CallId, Digest, Incarnation, Time};
+use muster_base::{BranchId, Digest, Incarnation, Time};
 
 /// Something that arrived.
 #[derive(Debug)]
@@ -41,7 +41,7 @@ pub struct Knock {
     /// Its source address, unproven.
     pub from: SocketAddr,
     /// The gate that it passed.
-    pub gate: CallId,
+    pub gate: BranchId,
     /// Unique to the knocker's handshake: signing it shows that an answer is fresh.
     pub binding: Digest,
     /// What it said. It may be a replay.

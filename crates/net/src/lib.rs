@@ -14,7 +14,7 @@ use std::any::Any;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use muster_base::{CallId, Incarnation, Random, Time};
+use muster_base::{BranchId, Incarnation, Random, Time};
 
 pub use self::arrivals::*;
 pub use self::carried::*;
@@ -50,7 +50,7 @@ pub trait Net: Any + Send {
     fn ping(&mut self, now: Time, peer: &Incarnation, ping: Ping);
 
     /// Sends one knock. The caller repeats it, which is cheap while the payload stays the same.
-    fn knock(&mut self, now: Time, gate: CallId, door: Door, payload: &[u8]);
+    fn knock(&mut self, now: Time, gate: BranchId, door: Door, payload: &[u8]);
 
     /// Answers a knock, once.
     fn answer(&mut self, now: Time, knock: Knock, payload: &[u8]);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation};
 
 use crate::{Net, Site, Voice};
 
@@ -91,7 +91,7 @@ pub enum Fact<'a> {
     /// What pings, and their replies, say about us.
     Status(&'a [u8]),
     /// The calls whose knocks pass.
-    Gates(&'a [CallId]),
+    Gates(&'a [BranchId]),
     /// Whether the others beat to us, which gives us a larger share of a crowded radio.
     Hub(bool),
     /// Whether an entrant waits for the last member to get what we spread, and all have room for spares.
@@ -103,7 +103,7 @@ pub enum Fact<'a> {
 
     // Of the call.
     /// Its id, and the key that signs our multicast there.
-    Call(CallId, Identity),
+    Call(BranchId, Identity),
     /// It succeeds the call of this transport, among the same neighbours.
     Succeeds(&'a dyn Net),
     /// The view of this number is certified. Nothing more is multicast until its key is given.

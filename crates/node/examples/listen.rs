@@ -31,6 +31,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     node.with(move |peer, now| peer.join(now, &ticket))?;
 
     io::stdin().read_line(&mut String::new())?;
-    node.with(|peer, now| peer.status(now).iter().try_for_each(|it| peer.leave(now, it.call)))??;
+    node.with(|peer, now| {
+        peer.status(now).iter().try_for_each(|it| peer.leave(now, it.branch_id))
+    })??;
     Ok(node.wait()?)
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_base::{CallId, Time};
+use muster_base::{BranchId, Time};
 use muster_link::{Links, Transmit};
 use muster_membership::{Liar, Membership, View};
 
@@ -20,8 +20,8 @@ impl Forger {
     }
 
     /// The call.
-    pub fn call(&self) -> CallId {
-        self.liar.call()
+    pub fn branch_id(&self) -> BranchId {
+        self.liar.branch_id()
     }
 
     /// Takes a UDP payload from a peer that has these `views`.

@@ -52,6 +52,6 @@ impl Heckler {
         let seats = view.seats.iter().map(|seat| (seat.device, seat.incarnation)).collect();
         let (number, hash) = (view.number.0, view.hash());
         let key = GroupKey { view: number, hash, secret: &secret.0, seats, certified: true };
-        forgery.seal(view.call(), identity, key, random)
+        forgery.seal(view.branch_id(), identity, key, random)
     }
 }

@@ -43,11 +43,11 @@ fn with_stints_the_vote_waits_until_the_frames_have_been_given_out() {
             probe: Default::default(),
         });
         let now = Time::default();
-        let call = peer.start_call(now, "ops".parse().unwrap(), false);
+        let branch_id = peer.start_call(now, "ops".parse().unwrap(), false);
         if has_stints {
             peer.begin_stint();
         }
-        peer.speak(now, call, &Frame { sequence: 0, payload: vec![0; 80] }, now).unwrap();
+        peer.speak(now, branch_id, &Frame { sequence: 0, payload: vec![0; 80] }, now).unwrap();
         [(); 2].map(|()| {
             let actions = std::iter::from_fn(|| peer.poll_action(now));
             actions.filter(|it| matches!(it, Action::Save(..))).count()

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Digest, Name, Origin, Time};
+use muster_base::{BranchId, CallId, DeviceId, Digest, Name, Time};
 use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
@@ -67,18 +67,18 @@ pub struct Board {
     /// Our own notes that members have just given back.
     pub(crate) given_back: Vec<NoteId>,
     /// How often the notes of each call have changed.
-    revisions: BTreeMap<Origin, u64>,
-    companies: BTreeMap<Origin, Company>,
+    revisions: BTreeMap<CallId, u64>,
+    companies: BTreeMap<CallId, Company>,
     lore: Lore,
     lore_revision: u64,
     /// What each call was last known as. Its notes may outlive it.
-    titles: BTreeMap<Origin, (CallId, String)>,
+    titles: BTreeMap<CallId, (BranchId, String)>,
     allowance: Allowance,
     /// See [`Self::keep_since`].
     kept_since: Option<Time>,
     written: u32,
     saving: Saving,
-    news: VecDeque<(Origin, News)>,
+    news: VecDeque<(CallId, News)>,
 }
 
 /// A note, and how it stands here.
@@ -102,9 +102,9 @@ pub struct Held {
     pub(crate) is_tallied: bool,
     /// The seat in which we knew it to be older than its author's bar. Once that is lost we may have
     /// been behind, and have had it from the author afterwards.
-    pub(crate) vouched_in: Option<(CallId, ViewNumber)>,
+    pub(crate) vouched_in: Option<(BranchId, ViewNumber)>,
     /// The last seat in which we have held it while its author was surely in good standing.
-    pub(crate) trusted_in: Option<(CallId, ViewNumber)>,
+    pub(crate) trusted_in: Option<(BranchId, ViewNumber)>,
     pub(crate) inquiry: Inquiry,
     /// The first who has given it to us in this run, other than its author.
     pub(crate) giver: Option<DeviceId>,
@@ -157,8 +157,8 @@ pub(crate) struct Memory {
     /// Our person has answered it, and its author is not known to have that.
     pub owes_answer: bool,
     /// Only of a text that release 0.7 has saved: the view that named its readers, which may have been old.
-    pub written_in: Option<(CallId, ViewNumber)>,
-    pub moment: Option<(CallId, Moment)>,
+    pub written_in: Option<(BranchId, ViewNumber)>,
+    pub moment: Option<(BranchId, Moment)>,
     /// Those who have shown a text that they could not save, and whether their people have read it.
     /// Of our cancel: those who have learnt of it in another call.
     pub shown: BTreeMap<DeviceId, bool>,
@@ -218,8 +218,8 @@ impl Board {
     }
 
     /// The notes of one call, oldest first.
-    pub fn notes(&self, origin: Origin) -> impl DoubleEndedIterator<Item = &Held> + Clone {
-        self.held.values().filter(move |held| held.note.origin == origin && held.is_told)
+    pub fn notes(&self, call_id: CallId) -> impl DoubleEndedIterator<Item = &Held> + Clone {
+        self.held.values().filter(move |held| held.note.call_id == call_id && held.is_told)
     }
 
     /// The notes of all calls, oldest first, with the texts that wait for the disk.
@@ -257,27 +257,28 @@ impl Board {
     }
 
     /// Those in a call to whom any of that is on its way, or the end of a roll call that nobody has.
-    pub fn first_readers(&self, origin: Origin) -> impl Iterator<Item = &DeviceId> {
+    pub fn first_readers(&self, call_id: CallId) -> impl Iterator<Item = &DeviceId> {
         let is_ours = |held: &Held| held.note.author == self.me;
         let ends = self.all().filter(move |it| is_ours(it) && it.note.body == Body::End);
         let all = self.unsent().chain(ends.filter(|it| it.got().is_empty()));
-        all.filter(move |it| it.note.origin == origin).flat_map(move |it| match is_ours(it) {
+        all.filter(move |it| it.note.call_id == call_id).flat_map(move |it| match is_ours(it) {
             true => Vec::from_iter(it.owed()),
             false => vec![&it.note.author],
         })
     }
 
     /// Notes what a call is known as. That is saved with its notes.
-    pub fn set_title(&mut self, call: CallId, title: String) {
+    pub fn set_title(&mut self, branch_id: BranchId, title: String) {
         if self.titles.len() > MAX_HELD {
-            self.titles.retain(|origin, _| self.held.values().any(|it| it.note.origin == *origin));
+            self.titles
+                .retain(|call_id, _| self.held.values().any(|it| it.note.call_id == *call_id));
         }
-        self.titles.insert(call.origin(), (call, title));
+        self.titles.insert(branch_id.call_id(), (branch_id, title));
     }
 
     /// The last id and title of a call.
-    pub fn title(&self, origin: Origin) -> Option<&(CallId, String)> {
-        self.titles.get(&origin)
+    pub fn title(&self, call_id: CallId) -> Option<&(BranchId, String)> {
+        self.titles.get(&call_id)
     }
 
     /// One note.
@@ -291,7 +292,7 @@ impl Board {
     }
 
     /// The next news, and whose call it is of.
-    pub fn poll_news(&mut self) -> Option<(Origin, News)> {
+    pub fn poll_news(&mut self) -> Option<(CallId, News)> {
         self.news.pop_front()
     }
 
@@ -304,7 +305,7 @@ impl Board {
         if stands {
             self.mark(now, id, |marks| marks.memory.owes_answer = true);
             self.save_now(id);
-            self.tell(note.origin, News::Answered(note, self.me, name.clone()));
+            self.tell(note.call_id, News::Answered(note, self.me, name.clone()));
         }
     }
 
@@ -320,7 +321,7 @@ impl Board {
     }
 
     /// Keeps where the `author` of any standing alert of that call has been seen, and the date of that.
-    pub fn set_last_seen(&mut self, now: Time, of: (Origin, DeviceId), seen: (Position, i64)) {
+    pub fn set_last_seen(&mut self, now: Time, of: (CallId, DeviceId), seen: (Position, i64)) {
         let alerts = self.all_standing().filter(|it| it.is_like(of.0, of.1, &Body::ALERT));
         for id in Vec::from_iter(alerts.map(|it| it.note.id())) {
             if self.mark(now, id, |marks| marks.last_seen = Some(seen)) {
@@ -330,8 +331,8 @@ impl Board {
     }
 
     /// It is 0 until the call has had a note.
-    pub(crate) fn revision(&self, origin: Origin) -> u64 {
-        self.revisions.get(&origin).copied().unwrap_or(0)
+    pub(crate) fn revision(&self, call_id: CallId) -> u64 {
+        self.revisions.get(&call_id).copied().unwrap_or(0)
     }
 
     /// Whether we have had it.
@@ -339,14 +340,14 @@ impl Board {
         self.places.contains_key(&id) || self.gone.contains(&id)
     }
 
-    pub(crate) fn tell(&mut self, origin: Origin, news: News) {
-        self.news.push_back((origin, news));
+    pub(crate) fn tell(&mut self, call_id: CallId, news: News) {
+        self.news.push_back((call_id, news));
     }
 
     /// Takes a new note.
     pub(crate) fn add(&mut self, now: Time, note: Arc<Note>, is_second_hand: bool) {
         if let Body::Position(_) = note.body {
-            return self.tell(note.origin, News::Came(note));
+            return self.tell(note.call_id, News::Came(note));
         }
         self.allowance.count(now, &note);
         let ends_it =
@@ -358,10 +359,10 @@ impl Board {
         let is_news = !(is_bygone || over && self.has_standing_like(&note));
         let is_told = !matches!(note.body, Body::Text(_));
         if is_told && is_news {
-            self.tell(note.origin, News::Came(note.clone()));
+            self.tell(note.call_id, News::Came(note.clone()));
         }
         if over && is_news {
-            self.tell(note.origin, News::Over(note.clone()));
+            self.tell(note.call_id, News::Over(note.clone()));
         }
         let mut marks = Marks { over, ..self.first_marks(&note) };
         marks.more.untold = !is_told;
@@ -385,7 +386,7 @@ impl Board {
             marks.owed.retain(|device| note.is_for(device));
         });
         if !self.has_standing_like(&note) {
-            self.tell(note.origin, News::Over(note));
+            self.tell(note.call_id, News::Over(note));
         }
     }
 
@@ -438,7 +439,7 @@ impl Board {
             self.mark(now, id, |marks| marks.answers.push((device, name.clone())));
             // Its giver may never be heard from again.
             self.save_by(now, id);
-            self.tell(note.origin, News::Answered(note, device, name.clone()));
+            self.tell(note.call_id, News::Answered(note, device, name.clone()));
         }
     }
 
@@ -451,7 +452,7 @@ impl Board {
         change(&mut held.marks);
         let is_changed = before != held.marks;
         if is_changed {
-            *self.revisions.entry(held.note.origin).or_default() += 1;
+            *self.revisions.entry(held.note.call_id).or_default() += 1;
             self.changes.add(id);
             self.save_soon(now, id);
         }
@@ -460,16 +461,16 @@ impl Board {
 
     pub(crate) fn tell_count(&mut self, id: NoteId) {
         let Some(held) = self.get(id) else { return };
-        let (origin, (got, of)) = (held.note.origin, held.count());
+        let (call_id, (got, of)) = (held.note.call_id, held.count());
         if held.note.body.length() > 0 && !held.roll().is_empty() {
-            self.tell(origin, News::Offered(id, held.absent().map(|it| *it.0).collect()));
+            self.tell(call_id, News::Offered(id, held.absent().map(|it| *it.0).collect()));
         }
-        self.tell(origin, News::Counted(id, got, of));
+        self.tell(call_id, News::Counted(id, got, of));
     }
 
     /// Whether one of its kind stands in its call, by its author.
     pub fn has_standing_like(&self, note: &Note) -> bool {
-        self.all_standing().any(|held| held.is_like(note.origin, note.author, &note.body))
+        self.all_standing().any(|held| held.is_like(note.call_id, note.author, &note.body))
     }
 
     fn is_own_end(&self, held: &Held) -> bool {
@@ -520,7 +521,7 @@ impl Board {
 
     fn insert(&mut self, held: Held) {
         let place = self.held.last_key_value().map_or(0, |(last, _)| last + 1);
-        *self.revisions.entry(held.note.origin).or_default() += 1;
+        *self.revisions.entry(held.note.call_id).or_default() += 1;
         self.places.insert(held.note.id(), place);
         self.changes.add(held.note.id());
         (!held.saved).then(|| self.unsaved.add(held.note.id()));
@@ -667,8 +668,8 @@ impl Held {
         self.is_for(device) || self.marks.owed.contains(device) || self.marks.got.contains(device)
     }
 
-    fn is_like(&self, origin: Origin, author: DeviceId, body: &Body) -> bool {
-        (self.note.origin, self.note.author) == (origin, author)
+    fn is_like(&self, call_id: CallId, author: DeviceId, body: &Body) -> bool {
+        (self.note.call_id, self.note.author) == (call_id, author)
             && std::mem::discriminant(&self.note.body) == std::mem::discriminant(body)
     }
 }

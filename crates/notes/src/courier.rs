@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Incarnation, Origin, Time, ms};
+use muster_base::{CallId, DeviceId, Incarnation, Time, ms};
 use muster_consensus::{Seat, Seats, Stay, View, ViewNumber};
 use muster_keys::EpochSecret;
 use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
@@ -103,7 +103,7 @@ pub struct Scope<'a> {
     /// The device's notes.
     pub board: &'a mut Board,
     /// The call, through all its moves.
-    pub origin: Origin,
+    pub call_id: CallId,
     /// Whether a device may read what is said here. Nothing is taken from one that may not.
     pub may_hear: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether the person would be played this device's voice. No note by or from any other is taken.
@@ -283,9 +283,9 @@ impl Courier {
     }
 
     /// Erases old keys, and says whether [`Self::work`] has anything to do.
-    pub fn is_due(&mut self, now: Time, board: &Board, origin: Origin) -> bool {
+    pub fn is_due(&mut self, now: Time, board: &Board, call_id: CallId) -> bool {
         self.keys.retain(|(_, until)| until.is_none_or(|until| now < until));
-        let revision = board.revision(origin);
+        let revision = board.revision(call_id);
         self.stirred &= revision > 0 || !self.inbox.is_empty() || self.position.is_some();
         let mut times = self.wake_at.into_iter().chain(self.look_at);
         self.stirred || revision != self.revision || times.any(|at| at <= now)
@@ -306,7 +306,7 @@ impl Courier {
                 cx.scouts.then(|| self.give_alerts(cx, &view));
             }
         }
-        self.revision = cx.board.revision(cx.origin);
+        self.revision = cx.board.revision(cx.call_id);
     }
 
     /// When [`Self::work`] is next due.
@@ -336,7 +336,7 @@ impl Courier {
                 || it.vouched_in.is_some() && !it.marks.more.predates_bar
                 || it.errands(self.me.0).any(|it| it.1 != Errand::Done)
         };
-        let is_here = |it: &Held| it.note.origin == cx.origin && it.is_told;
+        let is_here = |it: &Held| it.note.call_id == cx.call_id && it.is_told;
         let open = self.open.review(cx.board, |it| is_here(it) && is_open(it));
         let notes = open.union(&wanted).filter_map(|place| cx.board.at(*place));
         notes.filter(|it| is_here(it)).map(|it| it.note.id()).collect()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
-use muster_base::{CallId, DeviceId, Digest, Signature, Time, wire};
+use muster_base::{BranchId, DeviceId, Digest, Signature, Time, wire};
 use muster_consensus::{Seat, SeatIndex, Seats, View, ViewNumber};
 use muster_keys::EpochSecret;
 use serde::{Deserialize, Serialize};
@@ -96,7 +96,7 @@ pub(crate) enum When {
     #[default]
     Unknown,
     Here(Moment),
-    Elsewhere(CallId, Moment),
+    Elsewhere(BranchId, Moment),
 }
 
 /// A set of devices. Those that the envelope's view seats take a bit each.
@@ -173,19 +173,19 @@ impl Word {
 }
 
 impl When {
-    fn new(view: &View, moment: Option<(CallId, Moment)>) -> Self {
+    fn new(view: &View, moment: Option<(BranchId, Moment)>) -> Self {
         match moment {
             None => Self::Unknown,
-            Some((call, moment)) if call == view.call() => Self::Here(moment),
-            Some((call, moment)) => Self::Elsewhere(call, moment),
+            Some((branch_id, moment)) if branch_id == view.branch_id() => Self::Here(moment),
+            Some((branch_id, moment)) => Self::Elsewhere(branch_id, moment),
         }
     }
 
-    pub fn unpack(&self, view: &View) -> Option<(CallId, Moment)> {
+    pub fn unpack(&self, view: &View) -> Option<(BranchId, Moment)> {
         match *self {
             Self::Unknown => None,
-            Self::Here(moment) => Some((view.call(), moment)),
-            Self::Elsewhere(call, moment) => Some((call, moment)),
+            Self::Here(moment) => Some((view.branch_id(), moment)),
+            Self::Elsewhere(branch_id, moment) => Some((branch_id, moment)),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Deref;
 
-use muster_base::{DeviceId, Digest, Identity, Incarnation, Name, Origin, Signature, wire};
+use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Name, Signature, wire};
 use serde::{Deserialize, Serialize};
 
 /// The most characters in a text.
@@ -33,7 +33,7 @@ pub struct NoteId(pub [u8; 8]);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Content<D = Devices> {
     /// The call, through all its moves.
-    pub origin: Origin,
+    pub call_id: CallId,
     /// Who wrote it.
     pub author: DeviceId,
     /// What the author calls itself. It may be in no view by the time that this is read.
@@ -235,10 +235,10 @@ impl Content {
 
 impl<D> Content<D> {
     pub(crate) fn map<E>(&self, convert: impl Fn(&D) -> E) -> Content<E> {
-        let Self { origin, author, stamp, salt, .. } = *self;
+        let Self { call_id, author, stamp, salt, .. } = *self;
         let readers = self.readers.iter().map(|(after, to)| (*after, convert(to))).collect();
         let (name, ends, body) = (self.name.clone(), self.ends.clone(), self.body.clone());
-        Content { origin, author, name, stamp, salt, readers, ends, body }
+        Content { call_id, author, name, stamp, salt, readers, ends, body }
     }
 }
 

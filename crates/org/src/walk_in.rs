@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::str::FromStr;
 
-use muster_base::{CallId, DeviceId, Identity, Incarnation, Name};
+use muster_base::{BranchId, DeviceId, Identity, Incarnation, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::card::CardContent;
@@ -19,7 +19,7 @@ pub struct WalkInCode {
     /// Whom to open a link to.
     pub incarnation: Incarnation,
     /// Where to knock. It is random.
-    pub gate: CallId,
+    pub gate: BranchId,
     /// And at which addresses.
     pub addresses: Vec<SocketAddr>,
 }

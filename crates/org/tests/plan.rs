@@ -1,6 +1,6 @@
 //! The deputies' plan: what follows from deeds, in whatever order they come.
 
-use muster_base::{CallId, DeviceId, Identity, Incarnation, Random, wire};
+use muster_base::{BranchId, DeviceId, Identity, Incarnation, Random, wire};
 use muster_org::{
     Act, Allowance, Authority, Card, Channel, Credential, Deed, Desk, DeskError, Newcomer, Notices,
     Pass, Person, Placing, Plan, PlanEdit, Roll, WalkInCode,
@@ -277,7 +277,7 @@ fn an_order_with_any_fault_signs_nothing_and_names_each() {
 fn a_walk_in_s_card_is_for_one_key_and_one_period_and_any_deputy_can_move_them() {
     let (mut it, mut plan, key) =
         (Relief::new(1, 3), Plan::default(), Identity::from_seed(&[9; 32]));
-    let (incarnation, gate) = (Incarnation([0; 32]), CallId([0; 16]));
+    let (incarnation, gate) = (Incarnation([0; 32]), BranchId([0; 16]));
     let code = WalkInCode { device: key.device(), incarnation, gate, addresses: vec![] }.text();
     let enrol = |callsign: &str| {
         let (name, callsign) = ("Wes".parse().unwrap(), callsign.parse().ok());

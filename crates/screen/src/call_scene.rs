@@ -1,6 +1,6 @@
 //! One call as a screen shows it: how it stands, who is in it, and what it asks.
 
-use muster_node::{CallId, Kind, Name};
+use muster_node::{BranchId, Kind, Name};
 use muster_session::failure::Reason;
 use muster_session::hearing::{Standing, Why};
 use muster_session::names::{self, sort};
@@ -87,10 +87,10 @@ pub struct Ask {
 impl CallScene {
     pub fn new(
         glance: &Glance,
-        id: CallId,
+        id: BranchId,
         state: &CallState,
         button: &Button,
-        chosen: Option<CallId>,
+        chosen: Option<BranchId>,
         speaking: Option<&[String]>,
     ) -> Self {
         let talking = Some(id) == chosen && button.is_live();

@@ -1,6 +1,6 @@
 //! The part of a scene that is not a call: the person's channels, and ringing.
 
-use muster_node::{CallId, Direction, RingId};
+use muster_node::{BranchId, Direction, RingId};
 use muster_session::failure::Reason;
 use muster_session::names::sort;
 use muster_session::report::{CallState, ChannelPlace, ChannelState};
@@ -71,7 +71,7 @@ impl Desk {
     pub fn new(
         glance: &Glance,
         calls: &[CallScene],
-        group: &[CallId],
+        group: &[BranchId],
         is_live: bool,
     ) -> Option<Self> {
         let tile = |channel: &ChannelState| {

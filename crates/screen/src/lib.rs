@@ -161,7 +161,7 @@ impl Screens {
             }
             Some(_) => Button::new(microphone, &calls, urgent, glance.calls.len() > 1),
         };
-        let button = Button { call: chosen.map(|id| id.origin().to_string()), ..button };
+        let button = Button { call: chosen.map(|id| id.call_id().to_string()), ..button };
         let speaking =
             sound.speaking().map(|all| Vec::from_iter(all.iter().map(ToString::to_string)));
         // While nothing is needed, the page and the devices are let go, and neither is at fault.
@@ -187,7 +187,7 @@ impl Screens {
             Gesture::Mute => self.talk(Talk::mute),
             Gesture::On(call, act) => {
                 let chosen = self.sound.as_ref().and_then(|sound| sound.talk().selected());
-                if chosen.is_none_or(|id| id.origin().to_string() != call) {
+                if chosen.is_none_or(|id| id.call_id().to_string() != call) {
                     return Err(Reason::NotPossible
                         .because("the button is on another call now. Look, and try again"));
                 }
@@ -261,7 +261,7 @@ impl Screens {
         Ok(board::TeamBoard::new(&self.session.call(Session::board)??))
     }
 
-    fn shown_call(&self, id: &str) -> Result<Option<muster_node::CallId>, Failure> {
+    fn shown_call(&self, id: &str) -> Result<Option<muster_node::BranchId>, Failure> {
         let calls = self.session.call(Session::glance)?.calls;
         Ok(calls.iter().find(|(_, state)| state.view.call == id).map(|(id, _)| *id))
     }
@@ -271,8 +271,8 @@ impl Screens {
         self.talk(|talk| {
             let before = talk.microphone();
             how(talk, now);
-            if let Some(call) = talk.target().filter(|_| talk.microphone() != before) {
-                self.session.post(move |session, cx| session.press(cx, call, now));
+            if let Some(branch_id) = talk.target().filter(|_| talk.microphone() != before) {
+                self.session.post(move |session, cx| session.press(cx, branch_id, now));
             }
         });
     }

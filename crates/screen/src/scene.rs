@@ -1,6 +1,6 @@
 //! All that a screen shows, in the words that it shows. Every string is plain text.
 
-use muster_node::CallId;
+use muster_node::BranchId;
 use muster_session::failure::Failure;
 use muster_session::names::{label_of, sort};
 use muster_session::network::OtherVersion;
@@ -46,12 +46,12 @@ impl Scene {
     pub fn new(
         glance: &Glance,
         button: Button,
-        group: &[CallId],
+        group: &[BranchId],
         speaking: Option<&[String]>,
         mut faults: Vec<String>,
     ) -> Self {
         let chosen = group.first().copied();
-        let call = |(id, state): &(CallId, CallState)| {
+        let call = |(id, state): &(BranchId, CallState)| {
             CallScene::new(glance, *id, state, &button, chosen, speaking)
         };
         let calls: Vec<_> = glance.calls.iter().map(call).collect();
@@ -117,7 +117,7 @@ impl Scene {
 }
 
 /// One notice for each warning, however many calls have it. The chosen call comes first.
-fn warnings(glance: &Glance, chosen: Option<CallId>) -> impl Iterator<Item = String> {
+fn warnings(glance: &Glance, chosen: Option<BranchId>) -> impl Iterator<Item = String> {
     let mut calls = Vec::from_iter(&glance.calls);
     sort(&mut calls, |(_, call)| &call.view.call_name);
     calls.sort_by_key(|(id, _)| Some(*id) != chosen);

@@ -2,7 +2,7 @@
 //! each frame counts as said when it is played.
 
 use data_encoding::BASE64;
-use muster_node::{CallId, OrderError};
+use muster_node::{BranchId, OrderError};
 use muster_voice::{Clip, FRAME, RATE, from_pcm, to_pcm};
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +24,9 @@ pub struct Message(Vec<u8>);
 /// What there is to do for the queued messages in one frame's period.
 #[expect(clippy::large_enum_variant, reason = "it is only ever returned, never kept")]
 pub enum Turn {
-    Say(CallId, [f32; FRAME]),
+    Say(BranchId, [f32; FRAME]),
     /// The network is full. Only a speaker who goes on talking learns that there is room again.
-    AskForRoom(CallId),
+    AskForRoom(BranchId),
     Wait,
     /// None is left.
     Stop,

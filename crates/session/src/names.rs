@@ -70,7 +70,7 @@ pub fn members(view: &View) -> ViewReport {
         kinds: view.seats.iter().map(|seat| kind(seat.kind)).collect(),
         holders: holders.map(|(device, name)| (device.to_string(), name.to_string())).collect(),
         leader: label(view, &view.leader),
-        call: view.call().to_string(),
+        call: view.branch_id().to_string(),
         call_name: view.charter.name.to_string(),
     }
 }

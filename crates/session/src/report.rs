@@ -623,7 +623,7 @@ impl Report {
             origin: Option<&'a str>,
         }
         let fields = serde_json::to_value(self)?;
-        let digits = |call: &str| call.len().checked_sub(2 * size_of::<muster_node::Origin>());
+        let digits = |call: &str| call.len().checked_sub(2 * size_of::<muster_node::CallId>());
         let origin = fields["call"].as_str().and_then(|call| call.get(digits(call)?..));
         serde_json::to_string(&Line { report: self, origin })
     }

@@ -48,11 +48,11 @@ pub struct MissedRing {
 
 impl RingNews {
     pub fn new(ring: &Ring) -> Self {
-        let (state, call) = match &ring.state {
+        let (state, branch_id) = match &ring.state {
             RingState::Looking => (RingProgress::Looking, None),
             RingState::Ringing => (RingProgress::Ringing, None),
-            RingState::Connecting(call) => (RingProgress::Connecting, Some(call)),
-            RingState::Answered(call) => (RingProgress::Answered, Some(call)),
+            RingState::Connecting(branch_id) => (RingProgress::Connecting, Some(branch_id)),
+            RingState::Answered(branch_id) => (RingProgress::Answered, Some(branch_id)),
             RingState::Missed(miss) => (classify(miss).0, None),
         };
         Self {
@@ -62,7 +62,7 @@ impl RingNews {
             callsign: ring.who.as_ref().map(|who| who.callsign.to_string()),
             device: ring.who.as_ref().map(|who| who.device.to_string()),
             ring: ring.id,
-            call: call.map(ToString::to_string),
+            call: branch_id.map(ToString::to_string),
             message: message(ring),
         }
     }

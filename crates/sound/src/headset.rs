@@ -115,7 +115,7 @@ impl Drop for Headset {
 
 #[cfg(test)]
 mod tests {
-    use muster_node::{CallId, now};
+    use muster_node::{BranchId, now};
     use muster_voice::BLOCK;
 
     use super::*;
@@ -124,7 +124,7 @@ mod tests {
     fn pressed() -> (Arc<Sound>, [Headset; 2]) {
         let sound = Sound::new(Arc::new(muster_node::System), Default::default()).unwrap();
         let pages = [sound.headset(), sound.headset()];
-        sound.talk().set_calls(&[CallId([1; 16])]);
+        sound.talk().set_calls(&[BranchId([1; 16])]);
         sound.talk().press(now());
         pages.iter().for_each(speak);
         (sound, pages)

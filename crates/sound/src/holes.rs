@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, Time, now};
+use muster_node::{BranchId, Time, now};
 use muster_voice::Ears;
 
 use super::{Sound, lock};
@@ -12,22 +12,22 @@ const WORD: Duration = Duration::from_millis(400);
 
 /// The last block that was sent of the present press.
 pub struct Sent {
-    call: CallId,
+    branch_id: BranchId,
     captured: Time,
     at: Time,
 }
 
 impl Sound {
     /// Takes the call and time of capture of each block of a press that is sent, and then none.
-    pub(super) fn follow_press(&self, block: Option<(CallId, Time)>) {
+    pub(super) fn follow_press(&self, block: Option<(BranchId, Time)>) {
         let at = now();
-        let next = block.map(|(call, captured)| Sent { call, captured, at });
+        let next = block.map(|(branch_id, captured)| Sent { branch_id, captured, at });
         let Some(last) = std::mem::replace(&mut *lock(&self.sent), next) else { return };
         // Sound that is only late has no gap in its times of capture.
         let is_lost =
             at > last.at + WORD && block.is_none_or(|(_, it)| it > last.captured + WORD / 2);
         if let Some(session) = self.session.get().filter(|_| is_lost) {
-            session.post(move |session, cx| session.handle_unsent(cx, last.call));
+            session.post(move |session, cx| session.handle_unsent(cx, last.branch_id));
         }
     }
 

@@ -27,7 +27,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use muster_host::{Host, lock};
-use muster_node::{CallId, DeviceId, Frame, Handle, Kind, Time};
+use muster_node::{BranchId, DeviceId, Frame, Handle, Kind, Time};
 use muster_session::failure::{Failure, Reason};
 use muster_session::ports::SoundPort;
 use muster_session::report::{Condition, Report, SoundPart, SoundState};
@@ -59,7 +59,7 @@ pub struct Sound {
     talk: Mutex<Talk>,
     mouth: Mutex<Mouth>,
     /// The other calls that the last live sound was for. The frames that end it go to no new ones.
-    also: Mutex<Vec<CallId>>,
+    also: Mutex<Vec<BranchId>>,
     /// For [`Mouth::cut`], in microseconds: the peer's thread must not wait for the encoder.
     mark: AtomicU64,
     /// For [`Mouth::set_rung`]: the last frame that was sent, and the lowest rung of its calls.
@@ -271,7 +271,8 @@ impl Sound {
         self.captured_at.store(muster_node::now().as_micros(), Ordering::Relaxed);
         if self.options.has_button() {
             let talk = self.talk();
-            talk.target_of(captured).inspect(|call| self.follow_press(Some((*call, captured))));
+            talk.target_of(captured)
+                .inspect(|branch_id| self.follow_press(Some((*branch_id, captured))));
         }
         let (captured, block, is_wanted) = match &self.radio {
             Some(radio) => radio.hear(self, Some((captured, block))),
@@ -282,21 +283,21 @@ impl Sound {
 
     fn encode(&self, captured: Time, block: &Block, is_wanted: bool) {
         let is_urgent = lock(&self.fills_until).is_some();
-        let call = {
+        let branch_id = {
             let talk = self.talk();
-            let call = talk.target_of(captured).filter(|_| is_wanted || is_urgent);
-            call.inspect(|_| talk.also().clone_into(&mut lock(&self.also)))
+            let branch_id = talk.target_of(captured).filter(|_| is_wanted || is_urgent);
+            branch_id.inspect(|_| talk.also().clone_into(&mut lock(&self.also)))
         };
         let mut mouth = self.mouth();
         mouth.set_squelch(self.options.kind() == Kind::Gateway && !is_urgent);
-        for Spoken { call, frame, began } in
-            mouth.capture(muster_node::now(), captured, block, call)
+        for Spoken { branch_id, frame, began } in
+            mouth.capture(muster_node::now(), captured, block, branch_id)
         {
             if let Some(session) = self.session.get() {
                 let also = lock(&self.also).clone();
                 session.post(move |session, cx| {
-                    for call in std::iter::once(call).chain(also) {
-                        session.speak(cx, call, &frame, began);
+                    for branch_id in std::iter::once(branch_id).chain(also) {
+                        session.speak(cx, branch_id, &frame, began);
                     }
                 });
             }

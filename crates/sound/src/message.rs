@@ -52,9 +52,9 @@ pub fn play(sound: &Sound, session: &Handle<Session>) -> Result<(), Stopped> {
     let mut pace = Ticker::new(FRAME_PERIOD);
     loop {
         pace.wait();
-        let (call, words) = match session.call(Session::next_turn)? {
-            Turn::Say(call, words) => (call, Some(words)),
-            Turn::AskForRoom(call) => (call, None),
+        let (branch_id, words) = match session.call(Session::next_turn)? {
+            Turn::Say(branch_id, words) => (branch_id, Some(words)),
+            Turn::AskForRoom(branch_id) => (branch_id, None),
             Turn::Wait => {
                 sound.mouth().break_off();
                 continue;
@@ -65,7 +65,7 @@ pub fn play(sound: &Sound, session: &Handle<Session>) -> Result<(), Stopped> {
             }
         };
         let mut mouth = sound.mouth();
-        let frames = mouth.say(now(), &words.unwrap_or([0.0; FRAME]), call);
+        let frames = mouth.say(now(), &words.unwrap_or([0.0; FRAME]), branch_id);
         session.post(move |session, cx| session.finish_turn(cx, frames, words.is_some()));
     }
 }

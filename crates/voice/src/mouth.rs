@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use muster_base::{CallId, Time, ms};
+use muster_base::{BranchId, Time, ms};
 use muster_media::Frame;
 
 use crate::codec::Encoder;
@@ -41,14 +41,14 @@ pub struct Mouth {
     /// Until then the microphone is in use, and a message waits.
     live_until: Time,
     /// While there is one, the message counts the periods, and the microphone does not.
-    message: Option<(CallId, Voice)>,
+    message: Option<(BranchId, Voice)>,
 }
 
 /// A frame, and what the peer must know to send it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Spoken {
     /// The call that it is for.
-    pub call: CallId,
+    pub branch_id: BranchId,
     /// The frame.
     pub frame: Frame,
     /// No sound from before this time has shaped it.
@@ -57,7 +57,7 @@ pub struct Spoken {
 
 /// One stretch of the microphone's sound, for one call.
 struct Spurt {
-    call: CallId,
+    branch_id: BranchId,
     /// None while the squelch is closed.
     voice: Option<Voice>,
     /// The last frames' samples, if they have not been sent, each with its time of capture.
@@ -93,14 +93,14 @@ impl Mouth {
     }
 
     /// Takes any number of samples, none of them from before `captured`, and returns the frames
-    /// that they complete. `call` is what [`Talk::target`](crate::Talk::target) says; with none,
+    /// that they complete. `branch_id` is what [`Talk::target`](crate::Talk::target) says; with none,
     /// the samples only mark time.
     pub fn capture(
         &mut self,
         now: Time,
         captured: Time,
         samples: &[f32],
-        call: Option<CallId>,
+        branch_id: Option<BranchId>,
     ) -> Vec<Spoken> {
         self.count_pause(now);
         if self.captured_at.replace(now).is_some_and(|last| now >= last + PAUSE) {
@@ -108,16 +108,17 @@ impl Mouth {
             self.spurt = None;
         }
         let captured = captured.min(now);
-        match (call, &mut self.spurt) {
-            (Some(call), Some(spurt)) if spurt.call == call => spurt.tail = TAIL,
-            (Some(call), _) => {
+        match (branch_id, &mut self.spurt) {
+            (Some(branch_id), Some(spurt)) if spurt.branch_id == branch_id => spurt.tail = TAIL,
+            (Some(branch_id), _) => {
                 self.pending.fill(0.0);
                 self.pending_from = captured;
-                self.spurt = Some(Spurt { call, voice: None, unsent: VecDeque::new(), tail: TAIL });
+                self.spurt =
+                    Some(Spurt { branch_id, voice: None, unsent: VecDeque::new(), tail: TAIL });
             }
             (None, _) => {}
         }
-        let live = call.is_some();
+        let live = branch_id.is_some();
         let mut frames = Vec::new();
         for sample in samples {
             if self.pending.is_empty() || captured < self.pending_from {
@@ -134,14 +135,19 @@ impl Mouth {
 
     /// Makes the next frame of a message, which counts as said `now`. None while the microphone is
     /// in use: that sound cannot wait, and a message can.
-    pub fn say(&mut self, now: Time, samples: &[f32; FRAME], call: CallId) -> Option<Vec<Spoken>> {
+    pub fn say(
+        &mut self,
+        now: Time,
+        samples: &[f32; FRAME],
+        branch_id: BranchId,
+    ) -> Option<Vec<Spoken>> {
         if now < self.live_until {
             return None;
         }
         self.count_pause(now);
-        self.message.take_if(|(to, voice)| *to != call || voice.began < self.newest_mark);
-        let (_, voice) = self.message.get_or_insert_with(|| (call, Voice::new(now)));
-        let spoken = voice.encode(call, self.sequence, samples, self.rung);
+        self.message.take_if(|(to, voice)| *to != branch_id || voice.began < self.newest_mark);
+        let (_, voice) = self.message.get_or_insert_with(|| (branch_id, Voice::new(now)));
+        let spoken = voice.encode(branch_id, self.sequence, samples, self.rung);
         self.sequence = self.sequence.saturating_add(1);
         self.unused = self.sequence;
         Some(Vec::from_iter(spoken))
@@ -180,7 +186,7 @@ impl Mouth {
             let voice = spurt.voice.get_or_insert_with(|| Voice::new(from));
             voice.began = voice.began.min(from);
             (self.sequence, self.unused) = (self.unused, self.unused.saturating_add(1));
-            frames.extend(voice.encode(spurt.call, self.sequence, &samples, self.rung));
+            frames.extend(voice.encode(spurt.branch_id, self.sequence, &samples, self.rung));
         }
     }
 }
@@ -192,12 +198,12 @@ impl Voice {
 
     fn encode(
         &mut self,
-        call: CallId,
+        branch_id: BranchId,
         sequence: u32,
         samples: &[f32],
         rung: Option<usize>,
     ) -> Option<Spoken> {
         let payload = self.encoder.encode(samples, rung.unwrap_or(FRAME_BYTES))?;
-        Some(Spoken { call, frame: Frame { sequence, payload }, began: self.began })
+        Some(Spoken { branch_id, frame: Frame { sequence, payload }, began: self.began })
     }
 }

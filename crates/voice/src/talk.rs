@@ -3,7 +3,7 @@
 use std::iter;
 use std::time::Duration;
 
-use muster_base::{CallId, Time, ms};
+use muster_base::{BranchId, Time, ms};
 
 /// How long the button can be held: a stuck one must not take over the call.
 pub const PRESS_LIMIT: Duration = ms(60_000);
@@ -16,19 +16,19 @@ const STALLED: Duration = ms(250);
 #[derive(Debug, Default)]
 pub struct Talk {
     /// Oldest first.
-    calls: Vec<CallId>,
+    branch_ids: Vec<BranchId>,
     /// One of `calls`, unless there is none, or a file's has ended.
-    selected: Option<CallId>,
+    selected: Option<BranchId>,
     /// Others of `calls` that hear whatever the selected one does.
-    also: Vec<CallId>,
+    also: Vec<BranchId>,
     /// Those that were selected before it, the latest last.
-    previous: Vec<CallId>,
+    previous: Vec<BranchId>,
     microphone: Microphone,
     /// Whether each [`Hand`] has a part in the present press.
     hands: [bool; 2],
     ticked_at: Time,
     /// The target at the last tick.
-    last_target: Option<CallId>,
+    last_target: Option<BranchId>,
     /// Older sound may have been meant for another call, or for none.
     settled_at: Time,
 }
@@ -118,35 +118,36 @@ impl Talk {
         };
     }
 
-    /// Has `call` hear the microphone too, or no longer. A change mutes, so that no sentence
+    /// Has `branch_id` hear the microphone too, or no longer. A change mutes, so that no sentence
     /// gains or loses listeners unnoticed. A file talks on one call only.
-    pub fn set_also(&mut self, call: CallId, is_on: bool) {
-        let is_other = self.calls.contains(&call) && self.selected.is_some_and(|it| it != call);
+    pub fn set_also(&mut self, branch_id: BranchId, is_on: bool) {
+        let is_other =
+            self.branch_ids.contains(&branch_id) && self.selected.is_some_and(|it| it != branch_id);
         if is_other
             && self.microphone != Microphone::Unattended
-            && self.also.contains(&call) != is_on
+            && self.also.contains(&branch_id) != is_on
         {
-            self.also.retain(|it| *it != call);
-            self.also.extend(is_on.then_some(call));
+            self.also.retain(|it| *it != branch_id);
+            self.also.extend(is_on.then_some(branch_id));
             self.mute();
         }
     }
 
     /// The calls that hear the microphone whenever the selected one does.
-    pub fn also(&self) -> &[CallId] {
+    pub fn also(&self) -> &[BranchId] {
         &self.also
     }
 
-    /// Whether `call` hears the microphone, as the target or beside it.
-    pub fn reaches(&self, call: CallId) -> bool {
-        self.target().is_some_and(|target| target == call || self.also.contains(&call))
+    /// Whether `branch_id` hears the microphone, as the target or beside it.
+    pub fn reaches(&self, branch_id: BranchId) -> bool {
+        self.target().is_some_and(|target| target == branch_id || self.also.contains(&branch_id))
     }
 
     /// Chooses the one call to talk on, and mutes if that is a change.
-    pub fn select(&mut self, call: CallId) {
-        if self.calls.contains(&call) && self.selected != Some(call) {
-            self.previous.retain(|it| *it != call && self.calls.contains(it));
-            self.previous.extend(self.selected.replace(call));
+    pub fn select(&mut self, branch_id: BranchId) {
+        if self.branch_ids.contains(&branch_id) && self.selected != Some(branch_id) {
+            self.previous.retain(|it| *it != branch_id && self.branch_ids.contains(it));
+            self.previous.extend(self.selected.replace(branch_id));
             self.also.clear();
             self.mute();
         }
@@ -155,20 +156,21 @@ impl Talk {
     /// Takes the calls that the person is in. A new one mutes, and so does the end of the chosen
     /// one, whose place goes to the last one chosen before it, or else the oldest. A file cannot be muted,
     /// so its place goes to no call that was there already.
-    pub fn set_calls(&mut self, calls: &[CallId]) {
-        self.calls.retain(|call| calls.contains(call));
-        self.also.retain(|call| calls.contains(call));
+    pub fn set_calls(&mut self, branch_ids: &[BranchId]) {
+        self.branch_ids.retain(|branch_id| branch_ids.contains(branch_id));
+        self.also.retain(|branch_id| branch_ids.contains(branch_id));
         let passed_over =
-            if self.microphone == Microphone::Unattended { self.calls.len() } else { 0 };
-        for call in calls {
-            if !self.calls.contains(call) {
-                self.calls.push(*call);
+            if self.microphone == Microphone::Unattended { self.branch_ids.len() } else { 0 };
+        for branch_id in branch_ids {
+            if !self.branch_ids.contains(branch_id) {
+                self.branch_ids.push(*branch_id);
                 self.mute();
             }
         }
-        if self.selected.is_none_or(|call| !calls.contains(&call)) {
-            let heirs = &self.calls[passed_over..];
-            let previous = iter::from_fn(|| self.previous.pop()).find(|call| heirs.contains(call));
+        if self.selected.is_none_or(|branch_id| !branch_ids.contains(&branch_id)) {
+            let heirs = &self.branch_ids[passed_over..];
+            let previous =
+                iter::from_fn(|| self.previous.pop()).find(|branch_id| heirs.contains(branch_id));
             self.selected = previous.or(heirs.first().copied());
             self.also.clear();
             self.mute();
@@ -176,17 +178,17 @@ impl Talk {
     }
 
     /// Takes a call that the person did not ask for just now, so that it cuts no sentence short.
-    pub fn add(&mut self, call: CallId) {
-        if !self.calls.contains(&call) {
-            self.calls.push(call);
+    pub fn add(&mut self, branch_id: BranchId) {
+        if !self.branch_ids.contains(&branch_id) {
+            self.branch_ids.push(branch_id);
         }
     }
 
     /// Follows a regroup. It is the same conversation, so a sentence goes on.
-    pub fn follow(&mut self, call: CallId, successor: CallId) {
-        let held = self.calls.iter_mut().chain(&mut self.selected).chain(&mut self.previous);
+    pub fn follow(&mut self, branch_id: BranchId, successor: BranchId) {
+        let held = self.branch_ids.iter_mut().chain(&mut self.selected).chain(&mut self.previous);
         let held = held.chain(&mut self.last_target).chain(&mut self.also);
-        held.filter(|held| **held == call).for_each(|held| *held = successor);
+        held.filter(|held| **held == branch_id).for_each(|held| *held = successor);
         self.also.sort();
         self.also.dedup();
         self.also.retain(|it| Some(*it) != self.selected);
@@ -211,13 +213,13 @@ impl Talk {
     }
 
     /// The call that hears the microphone, as of the last [`Self::tick`].
-    pub fn target(&self) -> Option<CallId> {
+    pub fn target(&self) -> Option<BranchId> {
         self.selected.filter(|_| !matches!(self.microphone, Microphone::Muted | Microphone::Stuck))
     }
 
     /// The call that hears sound which was `captured` no earlier than this. Sound waits in other
     /// queues than the gestures do, so either can overtake the other.
-    pub fn target_of(&self, captured: Time) -> Option<CallId> {
+    pub fn target_of(&self, captured: Time) -> Option<BranchId> {
         self.target().filter(|_| captured >= self.settled_at)
     }
 
@@ -227,7 +229,7 @@ impl Talk {
     }
 
     /// The call that the button talks on.
-    pub fn selected(&self) -> Option<CallId> {
+    pub fn selected(&self) -> Option<BranchId> {
         self.selected
     }
 

@@ -4,7 +4,7 @@
 use std::ops::DerefMut;
 use std::sync::{Arc, Mutex};
 
-use muster_node::{CallId, DeviceId, Frame, Kind, Time};
+use muster_node::{BranchId, DeviceId, Frame, Kind, Time};
 use muster_session::failure::{Failure, Reason};
 use muster_session::ports::{Decoded, Label, Recording, SoundPort};
 use muster_session::report::SoundState;
@@ -15,12 +15,12 @@ pub(super) struct Headset(Mutex<Talk>);
 
 impl Headset {
     /// Has the microphone open on just these calls.
-    pub fn open_on(&self, now: Time, calls: &[CallId]) {
+    pub fn open_on(&self, now: Time, branch_ids: &[BranchId]) {
         let mut talk = self.talk();
-        let Some((first, others)) = calls.split_first() else { return talk.mute() };
+        let Some((first, others)) = branch_ids.split_first() else { return talk.mute() };
         talk.select(*first);
-        for call in [talk.also(), others].concat() {
-            talk.set_also(call, others.contains(&call));
+        for branch_id in [talk.also(), others].concat() {
+            talk.set_also(branch_id, others.contains(&branch_id));
         }
         if talk.selected() == Some(*first) {
             talk.open(now);

@@ -1,6 +1,6 @@
 //! The person who raises, acknowledges and cancels alerts, and sends texts.
 
-use muster_node::{Body, CallId, Held, NoteId, Peer, Time};
+use muster_node::{Body, BranchId, Held, NoteId, Peer, Time};
 
 use super::Actor;
 use crate::record::Sink;
@@ -29,74 +29,83 @@ impl<S: Sink> Actor<S> {
         let before = own(peer);
         self.program.handle_timeout(now, peer);
         for copy in own(peer).iter().filter(|it| before.iter().all(|old| old.id() != it.id())) {
-            let call = self.program.session().call_of(copy.origin);
-            if let Some(call) = call.filter(|_| before.iter().any(|it| it.is_twin(copy))) {
+            let branch_id = self.program.session().call_of(copy.call_id);
+            if let Some(branch_id) = branch_id.filter(|_| before.iter().any(|it| it.is_twin(copy)))
+            {
                 let wording = Wording::of(&self.device, &copy.body);
-                self.recorder.memo(now, copy.origin, copy.id(), Memo::Wrote(call, wording));
+                self.recorder.memo(now, copy.call_id, copy.id(), Memo::Wrote(branch_id, wording));
             }
         }
         true
     }
 
-    pub(super) fn note_standing(&mut self, now: Time, peer: &Peer, call: CallId) {
-        let standing = peer.board().notes(call.origin()).filter(|it| it.stands());
+    pub(super) fn note_standing(&mut self, now: Time, peer: &Peer, branch_id: BranchId) {
+        let standing = peer.board().notes(branch_id.call_id()).filter(|it| it.stands());
         let memo = Memo::Outlasted(standing.map(|it| it.note.id()).collect());
-        self.recorder.memo(now, call.origin(), NO_ID, memo);
+        self.recorder.memo(now, branch_id.call_id(), NO_ID, memo);
     }
 
-    pub(super) fn run_errand(&mut self, now: Time, peer: &mut Peer, call: CallId, errand: Errand) {
-        let (me, origin) = (self.device, call.origin());
+    pub(super) fn run_errand(
+        &mut self,
+        now: Time,
+        peer: &mut Peer,
+        branch_id: BranchId,
+        errand: Errand,
+    ) {
+        let (me, call_id) = (self.device, branch_id.call_id());
         match errand {
-            Errand::Alert => self.write(now, peer, call, Body::ALERT),
+            Errand::Alert => self.write(now, peer, branch_id, Body::ALERT),
             Errand::Text { count, characters } => {
                 for number in 0..count {
                     let words = format!("Text {number} of {now:?}, and ça va bien. ");
                     let text = words.chars().cycle().take(characters).collect();
-                    self.write(now, peer, call, Body::Text(text));
+                    self.write(now, peer, branch_id, Body::Text(text));
                 }
             }
             Errand::RollCall => {
-                if let Ok(roll) = peer.write_note(now, call, (Body::RollCall, 0), None) {
-                    self.recorder.memo(now, origin, roll.id(), Memo::Called(call));
+                if let Ok(roll) = peer.write_note(now, branch_id, (Body::RollCall, 0), None) {
+                    self.recorder.memo(now, call_id, roll.id(), Memo::Called(branch_id));
                 }
             }
             Errand::Cancel => {
-                let Ok(end) = peer.withdraw_note(now, call, (Body::ALERT, 0)) else { return };
-                self.recorder.memo(now, origin, end.id(), Memo::Cancelled);
+                let Ok(end) = peer.withdraw_note(now, branch_id, (Body::ALERT, 0)) else { return };
+                self.recorder.memo(now, call_id, end.id(), Memo::Cancelled);
                 // The command also cancels the copies that the session has raised in other calls.
                 for twin in peer.board().cancelled_elsewhere(me) {
-                    let call = self.program.session().call_of(twin.origin);
+                    let branch_id = self.program.session().call_of(twin.call_id);
                     let end =
-                        call.and_then(|it| peer.withdraw_note(now, it, (Body::ALERT, 0)).ok());
+                        branch_id.and_then(|it| peer.withdraw_note(now, it, (Body::ALERT, 0)).ok());
                     let id = end.map_or(twin.id(), |it| it.id());
-                    self.recorder.memo(now, twin.origin, id, Memo::Cancelled);
+                    self.recorder.memo(now, twin.call_id, id, Memo::Cancelled);
                 }
             }
             Errand::Acknowledge => {
                 let is_open = |it: &&Held| it.stands() && !it.is_answered() && it.note.author != me;
-                let open = peer.board().notes(origin).filter(is_open).map(|it| it.note.id());
+                let open = peer.board().notes(call_id).filter(is_open).map(|it| it.note.id());
                 for id in Vec::from_iter(open) {
                     peer.answer_note(now, id);
-                    self.recorder.memo(now, origin, id, Memo::Acknowledged);
+                    self.recorder.memo(now, call_id, id, Memo::Acknowledged);
                 }
             }
             Errand::Resend => {
                 let is_own =
                     |it: &&Held| it.note.author == me && matches!(it.note.body, Body::Text(_));
-                let last = peer.board().notes(origin).rfind(is_own).map(|it| it.note.id());
-                if let Some(id) = last.filter(|id| peer.send_text_again(now, call, *id).is_ok()) {
-                    self.recorder.memo(now, origin, id, Memo::Resent(call));
+                let last = peer.board().notes(call_id).rfind(is_own).map(|it| it.note.id());
+                if let Some(id) =
+                    last.filter(|id| peer.send_text_again(now, branch_id, *id).is_ok())
+                {
+                    self.recorder.memo(now, call_id, id, Memo::Resent(branch_id));
                 }
             }
         }
     }
 
-    fn write(&mut self, now: Time, peer: &mut Peer, call: CallId, body: Body) {
+    fn write(&mut self, now: Time, peer: &mut Peer, branch_id: BranchId, body: Body) {
         let wording = Wording::of(&self.device, &body);
-        let (id, memo) = match peer.write_note(now, call, (body, 0), None) {
-            Ok(note) => (note.id(), Memo::Wrote(call, wording)),
+        let (id, memo) = match peer.write_note(now, branch_id, (body, 0), None) {
+            Ok(note) => (note.id(), Memo::Wrote(branch_id, wording)),
             Err(_) => (NO_ID, Memo::Refused),
         };
-        self.recorder.memo(now, call.origin(), id, memo);
+        self.recorder.memo(now, branch_id.call_id(), id, memo);
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use muster_node::{Action, App, CallId, Context, Faults, Frame, Peer, Time};
+use muster_node::{Action, App, BranchId, Context, Faults, Frame, Peer, Time};
 use muster_session::failure::Failure;
 use muster_session::ports::{Bare, Saved, Setting};
 use muster_session::session::{Audio, ControlRequest, Session, Setup, Subscriber, Subscription};
@@ -75,10 +75,10 @@ impl Program {
     }
 
     /// With no headset it keeps no account of its talk, and so asks for no receipts.
-    pub fn speak(&mut self, now: Time, peer: &mut Peer, call: CallId, frame: &Frame) {
+    pub fn speak(&mut self, now: Time, peer: &mut Peer, branch_id: BranchId, frame: &Frame) {
         match self.headset {
-            Some(_) => self.with(now, peer, |session, cx| session.speak(cx, call, frame, now)),
-            None => peer.speak(now, call, frame, now).expect("no seat is newer than now"),
+            Some(_) => self.with(now, peer, |session, cx| session.speak(cx, branch_id, frame, now)),
+            None => peer.speak(now, branch_id, frame, now).expect("no seat is newer than now"),
         }
     }
 
@@ -88,11 +88,11 @@ impl Program {
 
     pub fn handle_action(&mut self, now: Time, peer: &mut Peer, action: &Action) {
         let action = match action {
-            Action::Play(call, speaker, frame) => {
-                return self.with(now, peer, |it, cx| it.play(cx, *call, *speaker, frame));
+            Action::Play(branch_id, speaker, frame) => {
+                return self.with(now, peer, |it, cx| it.play(cx, *branch_id, *speaker, frame));
             }
-            Action::Event(call, event) => Action::Event(*call, event.clone()),
-            Action::Note(origin, news) => Action::Note(*origin, news.clone()),
+            Action::Event(branch_id, event) => Action::Event(*branch_id, event.clone()),
+            Action::Note(call_id, news) => Action::Note(*call_id, news.clone()),
             Action::Order(news) => Action::Order(news.clone()),
             Action::Plan(news) => Action::Plan(news.clone()),
             Action::Ring(ring) => Action::Ring(ring.clone()),

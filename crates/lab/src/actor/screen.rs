@@ -30,7 +30,7 @@ impl<S: Sink> Actor<S> {
         for role in self.roles.iter().filter(|role| role.voice.has_talked_lately(&self.device, now))
         {
             let Some(id) = role.id else { continue };
-            let hearing = self.program.with(now, peer, |it, cx| it.hearing_in(cx, id.origin()));
+            let hearing = self.program.with(now, peer, |it, cx| it.hearing_in(cx, id.call_id()));
             if let Some(hearing) = hearing {
                 let (call, shown) = (role.part.call, shown(&hearing, &role.voice));
                 let news = self.recorder.shown(now, call, shown);

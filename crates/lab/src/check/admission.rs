@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, DeviceId};
+use muster_node::{BranchId, DeviceId};
 
 use super::chain::Commit;
 use super::findings::Findings;
@@ -18,14 +18,14 @@ const STEP_SLACK: Micros = 100 * MS;
 
 pub fn check(case: &Case, findings: &mut Findings) {
     let Case { script, cast, chain, .. } = case;
-    let mut bars: BTreeMap<CallId, BTreeSet<DeviceId>> = BTreeMap::new();
+    let mut bars: BTreeMap<BranchId, BTreeSet<DeviceId>> = BTreeMap::new();
     for commit in &chain.commits {
         let mut complain = |what: String| {
             let (number, at) = (commit.id.number, script.clock(commit.at));
             findings
                 .violate(Promise::Minority, format!("view {number}, committed at {at}, {what}"));
         };
-        let bars = bars.entry(commit.call).or_insert_with(|| inherited_bars(case, commit));
+        let bars = bars.entry(commit.branch_id).or_insert_with(|| inherited_bars(case, commit));
         bars.extend(commit.view.barred.iter());
         let before = chain.before(commit);
         for seat in &commit.view.seats {
@@ -60,7 +60,8 @@ pub fn check(case: &Case, findings: &mut Findings) {
 /// A successor keeps the bars of the views that it was regrouped from.
 fn inherited_bars(case: &Case, first: &Commit) -> BTreeSet<DeviceId> {
     let ancestors = first.view.charter.ancestors.iter();
-    let parents = ancestors.filter_map(|(call, parting)| case.chain.get(*call, parting.number.0));
+    let parents =
+        ancestors.filter_map(|(branch_id, parting)| case.chain.get(*branch_id, parting.number.0));
     parents.flat_map(|parent| parent.view.barred.iter().copied()).collect()
 }
 
@@ -105,7 +106,7 @@ pub fn was_voted_out(case: &Case, before: &Commit, subject: CastIndex, by: Micro
         .any(|(at, deed)| *at <= by + STEP_SLACK && deed.accuses_in(cast.call));
     let device = cast[subject].device;
     let is_cause = |noted: &Noted| {
-        let view = noted.note.committed().and_then(|id| chain.get(noted.call, id.number));
+        let view = noted.note.committed().and_then(|id| chain.get(noted.branch_id, id.number));
         [Note::Warned(device), Note::Condemned(device, true)].contains(&noted.note)
             || view.is_some_and(|it| it.view.barred.contains(&device))
     };

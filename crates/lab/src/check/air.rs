@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use super::chain::Commit;
 use super::entrance::Entrance;
@@ -195,7 +195,7 @@ impl Air {
                 false => {
                     let me = &case.cast[wait.who];
                     me.home(arrival.at)
-                        .and_then(|call| me.live_from(call, arrival.at))
+                        .and_then(|branch_id| me.live_from(branch_id, arrival.at))
                         .unwrap_or(NEVER)
                 }
             };
@@ -209,7 +209,7 @@ impl Air {
                 arrival = WaitEnd { at, last: None };
             }
             let home = state.home.or_else(|| case.cast[wait.who].home(arrival.at));
-            let keeps_seat = |call| case.chain.keeps_seat(wait.who, call, arrival.at);
+            let keeps_seat = |branch_id| case.chain.keeps_seat(wait.who, branch_id, arrival.at);
             (arrival.at < epoch.span.end && home.is_some_and(keeps_seat)).then_some(arrival)
         })
     }
@@ -283,16 +283,16 @@ impl Case<'_> {
 
     /// Who made the call healthy at `time`.
     fn voters(&self, time: Micros) -> String {
-        let mut calls: BTreeMap<CallId, Vec<String>> = BTreeMap::new();
+        let mut calls: BTreeMap<BranchId, Vec<String>> = BTreeMap::new();
         for (state, witness) in self.world.at(time).peers.iter().zip(self.cast.iter()) {
-            if let Some((call, standing)) = state.home.zip(state.vote) {
-                calls.entry(call).or_default().push(format!("{} {standing:?}", witness.peer));
+            if let Some((branch_id, standing)) = state.home.zip(state.vote) {
+                calls.entry(branch_id).or_default().push(format!("{} {standing:?}", witness.peer));
             }
         }
-        let calls = calls.into_iter().map(|(call, voters)| {
-            let number = self.chain.last(call, time).map_or(0, |last| last.id.number);
+        let calls = calls.into_iter().map(|(branch_id, voters)| {
+            let number = self.chain.last(branch_id, time).map_or(0, |last| last.id.number);
             format!(
-                "view {number} of {call:.4} had a quorum ({})",
+                "view {number} of {branch_id:.4} had a quorum ({})",
                 voters.join(", ").to_lowercase()
             )
         });
@@ -306,7 +306,7 @@ impl Case<'_> {
         time: Micros,
     ) -> impl Iterator<Item = (Micros, &Commit)> {
         self.cast[who].notes_from(time).iter().filter_map(|noted| match noted.note {
-            Note::Saved(id) => Some((noted.at, self.chain.get(noted.call, id.number)?)),
+            Note::Saved(id) => Some((noted.at, self.chain.get(noted.branch_id, id.number)?)),
             _ => None,
         })
     }
@@ -397,17 +397,19 @@ fn seated_at(case: &Case, wait: &Wait, epoch: &Period) -> Micros {
     let ready = || {
         let last = case.chain.last(state.home?, epoch.span.start)?;
         let seat = last.seats.get(&who).filter(|seat| seat.life == state.life as usize)?;
-        let notes = case.cast[who].notes_from(case.chain.get(last.call, seat.since)?.proposed);
+        let notes = case.cast[who].notes_from(case.chain.get(last.branch_id, seat.since)?.proposed);
         let first = |view_of: fn(Note) -> Option<ViewId>| {
-            let won =
-                |id: ViewId| case.chain.get(last.call, id.number).is_some_and(|view| view.id == id);
+            let won = |id: ViewId| {
+                case.chain.get(last.branch_id, id.number).is_some_and(|view| view.id == id)
+            };
             let counts = |id: ViewId| id.number >= seat.since && won(id);
             notes.iter().find(|noted| view_of(noted.note).is_some_and(counts)).map(|noted| noted.at)
         };
         let saved = first(|note| if let Note::Saved(id) = note { Some(id) } else { None })?;
         let keyed = first(|note| if let Note::Secret(id, _) = note { Some(id) } else { None })?;
         // One that has hung up and asked again may still have the old seat, but does not use it.
-        let live = case.cast[who].live_from(last.call, saved.max(keyed).max(epoch.span.start))?;
+        let live =
+            case.cast[who].live_from(last.branch_id, saved.max(keyed).max(epoch.span.start))?;
         (live < epoch.span.end).then_some(live)
     };
     ready().unwrap_or(NEVER)

@@ -26,8 +26,9 @@ pub fn check(case: &Case, findings: &mut Findings) {
         let known = known.iter().filter(|(_, since)| **since < first.at);
         // A closing's bars are those that its call has voted, and its founder has no say in them.
         let (parent, closes) =
-            (first.view.charter.ancestors.first(), chain.follows_closing(first.call));
-        let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
+            (first.view.charter.ancestors.first(), chain.follows_closing(first.branch_id));
+        let closed =
+            parent.and_then(|(branch_id, parting)| chain.get(*branch_id, parting.number.0));
         let owed = |device| !closes || closed.is_none_or(|it| it.view.barred.contains(device));
         let forgotten =
             known.filter(|(device, _)| owed(device) && !first.view.barred.contains(device));
@@ -43,15 +44,15 @@ pub fn check(case: &Case, findings: &mut Findings) {
     for speaker in (0..cast.len()).filter(|&who| in_good_standing(who)) {
         let mut told = BTreeSet::new();
         for lane in &cast[speaker].lanes {
-            let Some(view) = chain.get(lane.call, lane.view) else { continue };
+            let Some(view) = chain.get(lane.branch_id, lane.view) else { continue };
             for &listener in view.seats.keys().filter(|&&who| !in_good_standing(who)) {
                 if let Some(how) = leak(case, speaker, listener, lane, view)
                     && told.insert(listener)
                 {
                     let (peer, barred) = (cast[speaker].peer, cast[listener].peer);
-                    let (at, call) = (script.clock(lane.used.start), lane.call);
+                    let (at, branch_id) = (script.clock(lane.used.start), lane.branch_id);
                     let detail = format!(
-                        "peer {peer} talked from {at} under view {} of {call:.4}, which seats peer {barred}, {how}",
+                        "peer {peer} talked from {at} under view {} of {branch_id:.4}, which seats peer {barred}, {how}",
                         lane.view
                     );
                     findings.violate(Promise::Secrecy, detail);
@@ -80,7 +81,8 @@ fn leak(
     // The record rounds the times of frames up. The last frames before a bar of this very call are
     // for the rules of a removal to judge.
     let [first, last] = [lane.used.start, lane.used.end].map(|at| at - DELAY_UNIT_US as Micros);
-    let is_removed = chain.last(lane.call, last).is_some_and(|it| it.view.barred.contains(device));
+    let is_removed =
+        chain.last(lane.branch_id, last).is_some_and(|it| it.view.barred.contains(device));
     let knew = known_bars(case, speaker, lane.life).get(device).copied().unwrap_or(NEVER);
     if knew <= first || (knew < last && !is_removed) {
         return Some("whom it knew to be barred");
@@ -88,7 +90,7 @@ fn leak(
 
     // All the first seats of a closing's successor signed, and were in one call before.
     let together = view.seats.get(&speaker)?.since.max(view.seats[&listener].since);
-    if together == 1 && chain.follows_closing(lane.call) {
+    if together == 1 && chain.follows_closing(lane.branch_id) {
         return None;
     }
     // That call's own vote may admit anybody whose bar has gone with the disks that held it. Those
@@ -97,11 +99,13 @@ fn leak(
         let bars = known_bars(case, who, cast[who].part.life_at(lane.used.start));
         bars.get(device).is_some_and(|since| *since <= lane.used.start)
     };
-    let has_signed = view.seats[&speaker].since == 1 && chain.follows_closing(lane.call);
+    let has_signed = view.seats[&speaker].since == 1 && chain.follows_closing(lane.branch_id);
     let ancestors = &view.view.charter.ancestors;
-    let is_of_its_line =
-        |it: &&Commit| it.call == lane.call || ancestors.iter().any(|(call, _)| *call == it.call);
-    let admitted_at = chain.get(lane.call, together).map_or(NEVER, |it| it.at);
+    let is_of_its_line = |it: &&Commit| {
+        it.branch_id == lane.branch_id
+            || ancestors.iter().any(|(branch_id, _)| *branch_id == it.branch_id)
+    };
+    let admitted_at = chain.get(lane.branch_id, together).map_or(NEVER, |it| it.at);
     let earlier = chain.commits.iter().take_while(|it| it.at <= admitted_at);
     let people = earlier.filter(is_of_its_line).flat_map(|it| it.seats.keys().copied());
     if has_signed
@@ -113,15 +117,15 @@ fn leak(
     // It cannot know, so only its call's vote or its person's act may move its microphone.
     let notes = notes.filter(|noted| noted.at <= lane.used.start);
     let mut presses = notes.clone().filter(|noted| noted.note == Note::Pressed);
-    let asked = presses.clone().any(|noted| noted.call == lane.call);
+    let asked = presses.clone().any(|noted| noted.branch_id == lane.branch_id);
     let pressed = presses.next_back().filter(|_| !asked)?;
-    let moved = notes.clone().rfind(|it| it.note == Note::Moved(lane.call))?.at;
+    let moved = notes.clone().rfind(|it| it.note == Note::Moved(lane.branch_id))?.at;
     let was_agreed = |from, to, at| was_voted(case, notes.clone(), from, to, at);
     // A closing or a vote may have taken it elsewhere since the press.
     let on_the_way = notes.clone().filter(|it| (pressed.at..moved).contains(&it.at));
-    let from = on_the_way.fold(pressed.call, |from, noted| match noted.note {
+    let from = on_the_way.fold(pressed.branch_id, |from, noted| match noted.note {
         Note::Moved(to)
-            if noted.call == from
+            if noted.branch_id == from
                 && (chain.follows_closing(to) || was_agreed(from, to, noted.at)) =>
         {
             to
@@ -129,9 +133,10 @@ fn leak(
         _ => from,
     });
     // So may a closing that it had no seat in, if the listener was a member of the view that closed.
-    let parent = view.view.charter.ancestors.first().filter(|(call, _)| *call == from);
-    let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
-    if chain.follows_closing(lane.call) && closed.is_some_and(|it| it.seats.contains_key(&listener))
+    let parent = view.view.charter.ancestors.first().filter(|(branch_id, _)| *branch_id == from);
+    let closed = parent.and_then(|(branch_id, parting)| chain.get(*branch_id, parting.number.0));
+    if chain.follows_closing(lane.branch_id)
+        && closed.is_some_and(|it| it.seats.contains_key(&listener))
     {
         return None;
     }
@@ -142,11 +147,11 @@ fn leak(
     });
     let spoke = witness.lanes.iter().any(|it| {
         it.life == lane.life
-            && [pressed.call, from].contains(&it.call)
+            && [pressed.branch_id, from].contains(&it.branch_id)
             && it.used.start <= moved
             && hung_up.is_none_or(|(at, _)| it.used.end > *at)
     });
-    (spoke && !was_agreed(from, lane.call, moved) && chain.barred[device] < moved)
+    (spoke && !was_agreed(from, lane.branch_id, moved) && chain.barred[device] < moved)
         .then_some("who is barred, though it had no majority and nobody had pressed")
 }
 
@@ -188,7 +193,8 @@ pub fn known_bars(case: &Case, who: CastIndex, life: usize) -> BTreeMap<DeviceId
     for noted in &witness.notes {
         let saved = matches!(noted.note, Note::Saved(_)) && earlier.contains(&noted.life);
         let id = noted.note.committed().filter(|_| saved || noted.life == life);
-        let view = id.and_then(|id| case.chain.get(noted.call, id.number).filter(|it| it.id == id));
+        let view =
+            id.and_then(|id| case.chain.get(noted.branch_id, id.number).filter(|it| it.id == id));
         for device in view.iter().flat_map(|commit| commit.view.barred.iter()) {
             known.entry(*device).or_insert(noted.at);
         }

@@ -98,7 +98,7 @@ impl Gap<'_> {
         let locked = lanes.map(|lane| {
             let keyed = self.listener.notes.iter().find(|noted| {
                 matches!(noted.note, Note::Secret(id, _) | Note::SpeakerSecret(id, _)
-                    if noted.call == lane.call && id.number == lane.view)
+                    if noted.branch_id == lane.branch_id && id.number == lane.view)
             });
             let is_locked = |sealed: Micros| keyed.is_none_or(|keyed| keyed.at > sealed + deadline);
             lane.frames

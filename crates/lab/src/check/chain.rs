@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use muster_node::{Ballot, CallId, DeviceId, Digest, Incarnation, View};
+use muster_node::{Ballot, BranchId, DeviceId, Digest, Incarnation, View};
 
 use super::findings::Findings;
 use super::script::Script;
@@ -23,7 +23,7 @@ pub struct Commits {
     pub doubts: BTreeMap<(Digest, CastIndex), BTreeMap<CastIndex, Micros>>,
     /// For the view with this hash, the saved votes for a next one, in order of time.
     pub intents: BTreeMap<Digest, Vec<ListVote>>,
-    numbered: BTreeMap<(CallId, u32), usize>,
+    numbered: BTreeMap<(BranchId, u32), usize>,
 }
 
 /// A vote for a list. Until its fate is known, a closing must account for that list too.
@@ -35,7 +35,7 @@ pub struct ListVote {
 
 /// A view that some peer took as committed.
 pub struct Commit {
-    pub call: CallId,
+    pub branch_id: BranchId,
     pub id: ViewId,
     pub view: View,
     /// When it was first proposed.
@@ -92,35 +92,35 @@ impl Commits {
         chain
     }
 
-    pub fn get(&self, call: CallId, number: u32) -> Option<&Commit> {
-        self.numbered.get(&(call, number)).map(|&at| &self.commits[at])
+    pub fn get(&self, branch_id: BranchId, number: u32) -> Option<&Commit> {
+        self.numbered.get(&(branch_id, number)).map(|&at| &self.commits[at])
     }
 
     /// Only a closing gives a first view a step.
-    pub fn follows_closing(&self, call: CallId) -> bool {
-        self.get(call, 1).is_some_and(|first| first.view.step.0 != [0; 32])
+    pub fn follows_closing(&self, branch_id: BranchId) -> bool {
+        self.get(branch_id, 1).is_some_and(|first| first.view.step.0 != [0; 32])
     }
 
     /// The view whose members decided `commit`.
     pub fn before(&self, commit: &Commit) -> Option<&Commit> {
-        self.get(commit.call, commit.id.number.checked_sub(1)?)
+        self.get(commit.branch_id, commit.id.number.checked_sub(1)?)
     }
 
-    /// The newest view of `call` that was committed by `time`.
-    pub fn last(&self, call: CallId, time: Micros) -> Option<&Commit> {
+    /// The newest view of `branch_id` that was committed by `time`.
+    pub fn last(&self, branch_id: BranchId, time: Micros) -> Option<&Commit> {
         let past = &self.commits[..self.commits.partition_point(|commit| commit.at <= time)];
-        past.iter().rfind(|commit| commit.call == call)
+        past.iter().rfind(|commit| commit.branch_id == branch_id)
     }
 
     /// Whether the peer has a seat at `time`, and no winning proposal is yet out to take it away.
-    pub fn keeps_seat(&self, who: CastIndex, call: CallId, time: Micros) -> bool {
-        let Some(last) = self.last(call, time) else { return false };
-        let next = self.get(call, last.id.number + 1).filter(|next| next.proposed <= time);
+    pub fn keeps_seat(&self, who: CastIndex, branch_id: BranchId, time: Micros) -> bool {
+        let Some(last) = self.last(branch_id, time) else { return false };
+        let next = self.get(branch_id, last.id.number + 1).filter(|next| next.proposed <= time);
         [last].into_iter().chain(next).all(|view| view.seats.contains_key(&who))
     }
 
-    fn position(&self, call: CallId, id: ViewId) -> Option<usize> {
-        self.numbered.get(&(call, id.number)).copied().filter(|&at| self.commits[at].id == id)
+    fn position(&self, branch_id: BranchId, id: ViewId) -> Option<usize> {
+        self.numbered.get(&(branch_id, id.number)).copied().filter(|&at| self.commits[at].id == id)
     }
 
     fn agree(
@@ -132,24 +132,36 @@ impl Commits {
         findings: &mut Findings,
     ) {
         let mut seen = BTreeSet::new();
-        for &(by, &Noted { at, call, note, .. }) in notes {
+        for &(by, &Noted { at, branch_id, note, .. }) in notes {
             findings.checked.installs += u64::from(matches!(note, Note::Installed(..)));
-            let Some(id) = note.committed().filter(|id| seen.insert((call, *id))) else { continue };
+            let Some(id) = note.committed().filter(|id| seen.insert((branch_id, *id))) else {
+                continue;
+            };
             let took = || {
                 let (peer, at) = (cast[by].peer, script.clock(at));
                 format!("peer {peer} took {:.8} as view {} at {at}", id.hash, id.number)
             };
             let view = contents.get(&id.hash).cloned();
-            let named = |view: &View| view.number.0 == id.number && view.charter.call == call;
-            if let Some(first) = self.get(call, id.number) {
+            let named =
+                |view: &View| view.number.0 == id.number && view.charter.branch_id == branch_id;
+            if let Some(first) = self.get(branch_id, id.number) {
                 let (peer, at) = (cast[first.by].peer, script.clock(first.at));
                 let detail =
                     format!("{}, but peer {peer} took {:.8} at {at}", took(), first.id.hash);
                 findings.violate(Promise::OneView, detail);
             } else if let Some(view) = view.filter(named) {
-                self.numbered.insert((call, id.number), self.commits.len());
+                self.numbered.insert((branch_id, id.number), self.commits.len());
                 let (votes, seats) = Default::default();
-                self.commits.push(Commit { call, id, view, proposed: NEVER, at, by, votes, seats });
+                self.commits.push(Commit {
+                    branch_id,
+                    id,
+                    view,
+                    proposed: NEVER,
+                    at,
+                    by,
+                    votes,
+                    seats,
+                });
             } else {
                 let detail = format!("{}, but nobody made such a view", took());
                 findings.violate(Promise::OneView, detail);
@@ -186,11 +198,11 @@ impl Commits {
     }
 
     fn add_ballots(&mut self, notes: &[(CastIndex, &Noted)]) {
-        for &(who, &Noted { at, call, note, .. }) in notes {
+        for &(who, &Noted { at, branch_id, note, .. }) in notes {
             let (Note::Proposed(id) | Note::Voted(id, _) | Note::Chosen(id)) = note else {
                 continue;
             };
-            let Some(position) = self.position(call, id) else { continue };
+            let Some(position) = self.position(branch_id, id) else { continue };
             let commit = &mut self.commits[position];
             commit.proposed = commit.proposed.min(at);
             if let Note::Voted(_, ballot) = note {
@@ -205,17 +217,17 @@ impl Commits {
     fn add_seats(&mut self, cast: &Cast, notes: &[(CastIndex, &Noted)]) {
         let mut lives: BTreeMap<Incarnation, usize> = BTreeMap::new();
         let (mut claims, mut claimed) = (BTreeSet::new(), BTreeSet::new());
-        for &(who, &Noted { life, call, note, .. }) in notes {
+        for &(who, &Noted { life, branch_id, note, .. }) in notes {
             if let Note::Incarnation(incarnation) = note {
                 lives.insert(incarnation, life);
-                claims.insert((who, life, call));
+                claims.insert((who, life, branch_id));
             }
             if let Note::Saved(id) | Note::Secret(id, _) = note
-                && let Some(at) = self.position(call, id)
+                && let Some(at) = self.position(branch_id, id)
                 && let Some(seat) = self.commits[at].view.seat(&cast[who].device)
             {
                 lives.entry(seat.incarnation).or_insert(life);
-                claims.insert((who, life, call));
+                claims.insert((who, life, branch_id));
                 claimed.insert((seat.incarnation, seat.since));
             }
         }
@@ -225,7 +237,7 @@ impl Commits {
                 let Some(who) = cast.who(&seat.device) else { continue };
                 let life = *lives.entry(seat.incarnation).or_insert_with(|| {
                     let life = cast[who].part.life_at(commit.proposed);
-                    life.saturating_sub(claims.contains(&(who, life, commit.call)).into())
+                    life.saturating_sub(claims.contains(&(who, life, commit.branch_id)).into())
                 });
                 let claimed = claimed.contains(&(seat.incarnation, seat.since));
                 commit.seats.insert(who, SeatFacts { since: seat.since.0, life, claimed });

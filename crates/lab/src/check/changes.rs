@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use muster_node::{CallId, Refusal};
+use muster_node::{BranchId, Refusal};
 
 use super::air::Air;
 use super::chain::Commit;
@@ -77,7 +77,7 @@ impl ChangeTimer<'_> {
             let lost = Spans::from_iter(lost.into_iter().chain(adrift));
             let longest = self.between_faults(who, window).map(|stretch| {
                 let served = world.when(stretch.clone(), |epoch| {
-                    epoch.peers[who].must_rekey() && epoch.reaches_quorum_of(who, view.call)
+                    epoch.peers[who].must_rekey() && epoch.reaches_quorum_of(who, view.branch_id)
                 });
                 (served.without(&cast[who].rough).without(&lost).length(), stretch.start)
             });
@@ -99,7 +99,7 @@ impl ChangeTimer<'_> {
         let learns = |witness: &Witness| {
             let knows = |note: Note| note.committed().is_some_and(|id| id.number >= view.id.number);
             let mut notes = witness.notes_from(voted).iter();
-            let at = notes.find(|noted| noted.call == view.call && knows(noted.note))?.at;
+            let at = notes.find(|noted| noted.branch_id == view.branch_id && knows(noted.note))?.at;
             witness.rough.around(at).is_none().then_some(at)
         };
         let known = cast.iter().filter_map(learns).min().unwrap_or(NEVER);
@@ -134,19 +134,19 @@ impl ChangeTimer<'_> {
             let stay = self.air.stays[who].around(from)?;
             let done = self.keys[who]
                 .switched(view, stay.end, |to| !to_members || view.view.seat(to).is_some());
-            Some((who, done.min(stay.end).min(self.moved_at(who, view.call, from, done))))
+            Some((who, done.min(stay.end).min(self.moved_at(who, view.branch_id, from, done))))
         };
         (0..self.keys.len()).filter(|&who| counts(who)).filter_map(switch).collect()
     }
 
     /// Before it is `done`, a peer may go on in another call, which has keys of its own.
-    fn moved_at(&self, who: CastIndex, call: CallId, from: Micros, done: Micros) -> Micros {
+    fn moved_at(&self, who: CastIndex, branch_id: BranchId, from: Micros, done: Micros) -> Micros {
         let witness = &self.case.cast[who];
-        if witness.home(from).is_some_and(|home| home != call) {
+        if witness.home(from).is_some_and(|home| home != branch_id) {
             return from;
         }
         let mut later = witness.notes_from(from).iter().take_while(|noted| noted.at < done);
-        let moves = later.find(|noted| noted.home().is_some_and(|home| home != call));
+        let moves = later.find(|noted| noted.home().is_some_and(|home| home != branch_id));
         moves.map_or(NEVER, |noted| noted.at)
     }
 
@@ -189,8 +189,9 @@ impl ChangeTimer<'_> {
         let Case { script, cast, world, chain, .. } = self.case;
         let state = world.at(view.at - 1).peers[who];
         // A leave that was held up is still a leave, though the peer has since asked to rejoin.
-        let seated_at =
-            chain.get(view.call, before.seats[&who].since).map_or(0, |seating| seating.proposed);
+        let seated_at = chain
+            .get(view.branch_id, before.seats[&who].since)
+            .map_or(0, |seating| seating.proposed);
         let has_left =
             |epoch: &Period| !epoch.peers[who].wanted || epoch.peers[who].joins != state.joins;
         let gave_up = world.during(seated_at..view.at).iter().any(has_left);
@@ -206,9 +207,9 @@ impl ChangeTimer<'_> {
             let (since, witness) = (view.at - SECOND, &cast[who]);
             let mut lately = witness.notes_from(since).iter().take_while(|it| it.at < view.at);
             let is_used = before.seats[&who].life == state.life as usize
-                && witness.live_from(view.call, since) == Some(since)
-                && witness.home(view.at) == Some(view.call)
-                && !lately.any(|it| (it.call, it.note) == (view.call, Note::Leaving));
+                && witness.live_from(view.branch_id, since) == Some(since)
+                && witness.home(view.at) == Some(view.branch_id)
+                && !lately.any(|it| (it.branch_id, it.note) == (view.branch_id, Note::Leaving));
             if is_used && last_second.iter().all(|epoch| epoch.peers[who].wanted) {
                 let (peer, number, at) = (cast[who].peer, view.id.number, script.clock(view.at));
                 let proposed = script.clock(view.proposed.min(view.at));
@@ -315,7 +316,8 @@ impl ChangeTimer<'_> {
             return;
         };
         let since = seated.seats[&who].since;
-        let mut later = (seated.id.number + 1..).map_while(|number| chain.get(seated.call, number));
+        let mut later =
+            (seated.id.number + 1..).map_while(|number| chain.get(seated.branch_id, number));
         let out = later.find(|view| view.seats.get(&who).is_none_or(|seat| seat.since != since));
         let left_long_ago = |view: &Commit| view.at < at && at == away.start;
         if let Some(view) = out.filter(|view| !left_long_ago(view)) {
@@ -348,13 +350,13 @@ impl ChangeTimer<'_> {
         let settled = served.intersect(&self.air.stays[who]);
         let saved = cast[who].notes.iter().rev().find_map(|noted| match noted.note {
             // It may still be a leaver in a relative, and save views there.
-            Note::Saved(id) if cast[who].home(end) == Some(noted.call) => {
-                Some((noted.call, id.number))
+            Note::Saved(id) if cast[who].home(end) == Some(noted.branch_id) => {
+                Some((noted.branch_id, id.number))
             }
             _ => None,
         });
-        if let Some((call, number)) = saved
-            && let Some(last) = chain.last(call, since).filter(|last| last.id.number > number)
+        if let Some((branch_id, number)) = saved
+            && let Some(last) = chain.last(branch_id, since).filter(|last| last.id.number > number)
             && settled.length() > end - since
             && world.cut_short(&settled)
         {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use super::findings::Findings;
 use super::witness::{Noted, Witness};
@@ -28,10 +28,12 @@ struct DiskCheck {
 
 pub fn check(case: &Case, findings: &mut Findings) {
     for witness in case.cast.iter() {
-        let mut disks: BTreeMap<CallId, DiskCheck> = BTreeMap::new();
+        let mut disks: BTreeMap<BranchId, DiskCheck> = BTreeMap::new();
         for noted in &witness.notes {
             findings.checked.saves += u64::from(matches!(noted.note, Note::Saved(_)));
-            if let Err(flaw) = disks.entry(noted.call).or_default().follow(case, witness, noted) {
+            if let Err(flaw) =
+                disks.entry(noted.branch_id).or_default().follow(case, witness, noted)
+            {
                 let at = case.script.clock(noted.at);
                 findings.violate(Promise::Disk, format!("at {at} peer {} {flaw}", witness.peer));
             }
@@ -103,7 +105,7 @@ fn check_lanes(case: &Case, witness: &Witness, findings: &mut Findings) {
         let earlier =
             &witness.notes[..witness.notes.partition_point(|noted| noted.life < lane.life)];
         let saved = earlier.iter().rev().find_map(|noted| match noted.note {
-            Note::Saved(id) if noted.call == lane.call => Some(id.number),
+            Note::Saved(id) if noted.branch_id == lane.branch_id => Some(id.number),
             _ => None,
         });
         if let Some(saved) = saved.filter(|saved| *saved > lane.view) {

@@ -24,8 +24,8 @@ pub fn check(case: &Case, findings: &mut Findings) {
         let (life, mut held) = (cast[who].part.life_at(at), BTreeSet::new());
         for noted in cast[who].notes_until(at).iter().filter(|it| it.life == life) {
             match noted.note {
-                Note::Restored(_) | Note::Saved(_) => _ = held.insert(noted.call),
-                Note::Leaving | Note::Forgot | Note::Ended => _ = held.remove(&noted.call),
+                Note::Restored(_) | Note::Saved(_) => _ = held.insert(noted.branch_id),
+                Note::Leaving | Note::Forgot | Note::Ended => _ = held.remove(&noted.branch_id),
                 _ => {}
             }
         }

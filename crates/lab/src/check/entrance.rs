@@ -27,7 +27,7 @@ impl Entrance {
     pub fn of(case: &Case, who: CastIndex, wait: Range<Micros>) -> Option<Self> {
         let saves = case.saved_from(who, wait.start).take_while(|(saved, _)| *saved <= wait.end);
         let seats = saves.filter_map(|(saved, view)| {
-            let seating = case.chain.get(view.call, view.seats.get(&who)?.since)?;
+            let seating = case.chain.get(view.branch_id, view.seats.get(&who)?.since)?;
             (seating.at >= wait.start).then_some((saved, seating))
         });
         let (saved, view) = seats.min_by_key(|(saved, view)| (-view.at, *saved))?;

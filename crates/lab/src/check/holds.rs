@@ -56,11 +56,11 @@ fn holds(witness: &Witness) -> Vec<Hold> {
         for noted in notes {
             let ends = match noted.note {
                 Note::Held(true) => {
-                    open.get_or_insert((noted.at, noted.call));
+                    open.get_or_insert((noted.at, noted.branch_id));
                     false
                 }
                 Note::Held(false) => true,
-                Note::Ended => open.is_some_and(|(_, call)| call == noted.call),
+                Note::Ended => open.is_some_and(|(_, branch_id)| branch_id == noted.branch_id),
                 _ => false,
             };
             if let Some((from, _)) = open.take_if(|_| ends) {

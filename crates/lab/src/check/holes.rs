@@ -5,7 +5,7 @@ use std::f32::consts::TAU;
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use muster_node::{CallId, DeviceId, Frame, Time};
+use muster_node::{BranchId, DeviceId, Frame, Time};
 use muster_voice::{BLOCK_TIME, Ears, FRAME as SAMPLES, Mouth, RATE};
 
 use super::air::Air;
@@ -29,8 +29,8 @@ static SPEECH: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
         (1..12).map(|partial| (phase * partial as f32).sin() * 0.1 / partial as f32).sum()
     };
     let samples = Vec::from_iter((0..20 * SAMPLES).map(vowel).chain([0.0; 5 * SAMPLES]));
-    let (now, call) = (Time::default(), Some(CallId([0; _])));
-    let spoken = Mouth::default().capture(now, now, &samples, call);
+    let (now, branch_id) = (Time::default(), Some(BranchId([0; _])));
+    let spoken = Mouth::default().capture(now, now, &samples, branch_id);
     spoken.into_iter().map(|it| it.frame.payload).collect()
 });
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use super::chain::Commit;
 use super::findings::Findings;
@@ -24,12 +24,12 @@ pub fn check(case: &Case, findings: &mut Findings) {
     for witness in case.cast.iter() {
         let absences = absences(case, witness);
         for lane in &witness.lanes {
-            let mut absences = absences.get(&(lane.life, lane.call)).into_iter().flatten();
+            let mut absences = absences.get(&(lane.life, lane.branch_id)).into_iter().flatten();
             if let Some(listener) = absences.find_map(|it| gained(case, witness, lane, it)) {
                 let (peer, at) = (witness.peer, case.script.clock(lane.used.start));
                 let detail = format!(
                     "peer {peer} talked from {at} to peer {} under view {} of {:.4}, which it had left before they were together",
-                    listener.peer, lane.view, lane.call
+                    listener.peer, lane.view, lane.branch_id
                 );
                 findings.violate(Promise::Secrecy, detail);
             }
@@ -38,16 +38,20 @@ pub fn check(case: &Case, findings: &mut Findings) {
 }
 
 /// By life and call.
-fn absences<'a>(case: &Case<'a>, witness: &Witness) -> BTreeMap<(usize, CallId), Vec<Absence<'a>>> {
+fn absences<'a>(
+    case: &Case<'a>,
+    witness: &Witness,
+) -> BTreeMap<(usize, BranchId), Vec<Absence<'a>>> {
     let (mut newest, mut absences) = (BTreeMap::new(), BTreeMap::<_, Vec<Absence>>::new());
     let lists =
         |it: &&Commit| it.view.seat(&witness.device).is_some() || it.view.dropped(&witness.device);
     for noted in &witness.notes {
-        let key = (noted.life, noted.call);
+        let key = (noted.life, noted.branch_id);
         match noted.note {
             Note::Installed(id, _) | Note::Restored(id) => _ = newest.insert(key, id.number),
             Note::Moved(_) => {
-                let last = newest.get(&key).and_then(|number| case.chain.get(noted.call, *number));
+                let last =
+                    newest.get(&key).and_then(|number| case.chain.get(noted.branch_id, *number));
                 let absence = Absence { since: noted.at, until: NEVER, last: last.filter(lists) };
                 absences.entry(key).or_default().push(absence);
             }
@@ -70,7 +74,7 @@ fn gained<'a>(
     absence: &Absence,
 ) -> Option<&'a Witness<'a>> {
     let is_later = absence.last.is_none_or(|last| last.id.number < lane.view);
-    let view = case.chain.get(lane.call, lane.view).filter(|_| is_later)?;
+    let view = case.chain.get(lane.branch_id, lane.view).filter(|_| is_later)?;
     let during =
         lane.audiences.iter().filter(|it| (absence.since..absence.until).contains(&it.1.start));
     let seats = during.flat_map(|(seats, _)| seats.iter());

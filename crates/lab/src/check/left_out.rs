@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use muster_node::{CallId, Refusal};
+use muster_node::{BranchId, Refusal};
 
 use super::findings::Findings;
 use super::spans::Spans;
@@ -20,8 +20,8 @@ const TOLD_WITHIN: Micros = 3 * SECOND;
 /// What one life of a peer has, and shows its person.
 #[derive(Default)]
 struct Screen {
-    held: BTreeSet<CallId>,
-    live: BTreeSet<CallId>,
+    held: BTreeSet<BranchId>,
+    live: BTreeSet<BranchId>,
     refusal: Option<Refusal>,
     offered: bool,
     /// Its person has given a ticket, and has neither got in nor hung up since.
@@ -59,7 +59,7 @@ fn is_overdue(case: &Case, who: CastIndex, wait: &Range<Micros>) -> bool {
     let life = cast[who].part.life_at(wait.start);
     let notes = cast[who].notes_until(wait.start).iter().rev();
     let mut notes = notes.take_while(|it| it.life == life);
-    let own = notes.find_map(|it| chain.get(it.call, it.note.committed()?.number));
+    let own = notes.find_map(|it| chain.get(it.branch_id, it.note.committed()?.number));
     let own = own.filter(|view| view.seats.contains_key(&who));
     let signers = || own.iter().flat_map(|view| view.seats.keys().copied());
     let restarts = signers().flat_map(|it| &cast[it].part.restarts).map(|(at, _)| *at..at + 1);
@@ -112,18 +112,18 @@ fn when(case: &Case, who: CastIndex, holds: impl Fn(&Screen) -> bool) -> Spans {
 }
 
 impl Screen {
-    fn show(&mut self, &Noted { call, note, .. }: &Noted) {
+    fn show(&mut self, &Noted { branch_id, note, .. }: &Noted) {
         match note {
-            Note::Restored(_) => _ = self.held.insert(call),
+            Note::Restored(_) => _ = self.held.insert(branch_id),
             Note::Live(true) => {
-                self.held.insert(call);
-                self.live.insert(call);
+                self.held.insert(branch_id);
+                self.live.insert(branch_id);
                 (self.refusal, self.offered, self.asks) = (None, false, false);
             }
-            Note::Live(false) => _ = self.live.remove(&call),
+            Note::Live(false) => _ = self.live.remove(&branch_id),
             Note::Leaving | Note::Forgot | Note::Ended => {
-                self.held.remove(&call);
-                self.live.remove(&call);
+                self.held.remove(&branch_id);
+                self.live.remove(&branch_id);
                 self.asks &= note != Note::Leaving;
             }
             Note::Acted(_) => self.asks = self.live.is_empty(),

@@ -7,7 +7,7 @@ mod truth;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, NoteId};
+use muster_node::{BranchId, NoteId};
 
 use super::chain::{Commit, SeatFacts};
 use super::findings::Findings;
@@ -65,13 +65,16 @@ impl<'a> Post<'a> {
         for (author, witness) in case.cast.iter().enumerate() {
             for (place, it) in witness.memos.iter().enumerate() {
                 match it.memo {
-                    Memo::Wrote(call, wording) => {
-                        let (readers, added) = (post.others(author, it, call), BTreeMap::new());
-                        let (seated, left) = post.unbeknown(author, it, call);
+                    Memo::Wrote(branch_id, wording) => {
+                        let (readers, added) =
+                            (post.others(author, it, branch_id), BTreeMap::new());
+                        let (seated, left) = post.unbeknown(author, it, branch_id);
                         let long_gone = left.iter().filter(|who| post.is_long_gone(**who, it.at));
                         let long_gone = long_gone.map(|it| (*it, NEVER)).collect();
-                        let (outstayed, is_sure) =
-                            (post.outstayed(author, it, call), post.is_sure(author, it, call));
+                        let (outstayed, is_sure) = (
+                            post.outstayed(author, it, branch_id),
+                            post.is_sure(author, it, branch_id),
+                        );
                         let written = Written {
                             author,
                             at: it.at,
@@ -88,8 +91,8 @@ impl<'a> Post<'a> {
                         };
                         post.written.entry(it.id).or_insert(written);
                     }
-                    Memo::Resent(call) => {
-                        let others = post.others(author, it, call);
+                    Memo::Resent(branch_id) => {
+                        let others = post.others(author, it, branch_id);
                         let Some(written) = post.written.get_mut(&it.id) else { continue };
                         for (_, at) in
                             written.long_gone.iter_mut().filter(|it| others.contains(it.0))
@@ -110,24 +113,28 @@ impl<'a> Post<'a> {
         post
     }
 
-    /// The newest view of `call` that the peer had when it made this `memo`. A call that has ended has
+    /// The newest view of `branch_id` that the peer had when it made this `memo`. A call that has ended has
     /// none, until its person is shown it again: it may have been held for its vote.
-    fn newest(&self, who: CastIndex, memo: &Memoed, call: CallId) -> Option<&'a Commit> {
+    fn newest(&self, who: CastIndex, memo: &Memoed, branch_id: BranchId) -> Option<&'a Commit> {
         let notes = self.case.cast[who].notes[..memo.notes_before].iter().rev();
-        let notes = notes.take_while(|it| it.life == memo.life).filter(|it| it.call == call);
+        let notes =
+            notes.take_while(|it| it.life == memo.life).filter(|it| it.branch_id == branch_id);
         let mut is_shown = false;
         let mut notes = notes.take_while(|it| {
             is_shown |= matches!(it.note, Note::Saved(_) | Note::Live(_));
             it.note != Note::Ended || is_shown
         });
         notes.find_map(|noted| match noted.note {
-            Note::Installed(id, _) | Note::Restored(id) => self.case.chain.get(call, id.number),
+            Note::Installed(id, _) | Note::Restored(id) => {
+                self.case.chain.get(branch_id, id.number)
+            }
             _ => None,
         })
     }
 
-    fn others(&self, who: CastIndex, memo: &Memoed, call: CallId) -> BTreeSet<CastIndex> {
-        let seated = self.newest(who, memo, call).into_iter().flat_map(|view| view.seats.keys());
+    fn others(&self, who: CastIndex, memo: &Memoed, branch_id: BranchId) -> BTreeSet<CastIndex> {
+        let seated =
+            self.newest(who, memo, branch_id).into_iter().flat_map(|view| view.seats.keys());
         seated.copied().filter(|other| *other != who).collect()
     }
 
@@ -136,12 +143,12 @@ impl<'a> Post<'a> {
         &self,
         who: CastIndex,
         memo: &Memoed,
-        call: CallId,
+        branch_id: BranchId,
     ) -> (BTreeSet<CastIndex>, BTreeSet<CastIndex>) {
         let number = |view: Option<&Commit>| view.map_or(0, |it| it.id.number);
-        let known = number(self.newest(who, memo, call));
+        let known = number(self.newest(who, memo, branch_id));
         let views =
-            self.case.chain.last(call, memo.at).filter(|it| it.id.number > known).into_iter();
+            self.case.chain.last(branch_id, memo.at).filter(|it| it.id.number > known).into_iter();
         let left = views.clone().flat_map(|it| &it.view.absent).filter(|it| !it.dropped);
         let left = left.filter_map(|it| self.case.cast.who(&it.device)).collect();
         (views.flat_map(|it| it.seats.keys().copied()).collect(), left)
@@ -153,20 +160,21 @@ impl<'a> Post<'a> {
         &self,
         who: CastIndex,
         memo: &Memoed,
-        call: CallId,
+        branch_id: BranchId,
     ) -> BTreeMap<CastIndex, Micros> {
-        let Some(known) = self.newest(who, memo, call) else { return BTreeMap::new() };
+        let Some(known) = self.newest(who, memo, branch_id) else { return BTreeMap::new() };
         let later = self.case.chain.commits.iter().filter(|it| it.at >= known.at);
         let ends = |(&reader, seat): (&CastIndex, &SeatFacts)| {
             let Witness { device, part, notes, .. } = &self.case.cast[reader];
-            let given = self.case.chain.get(call, seat.since).unwrap_or(known).proposed;
+            let given = self.case.chain.get(branch_id, seat.since).unwrap_or(known).proposed;
             let restarts = part.restarts.iter().filter(|(at, disk)| {
                 *at >= given && (!disk.is_whole() || part.full().touches(0..*at))
             });
             let asks =
                 part.deeds.iter().filter(|it| matches!(it.1, Deed::Leave(..))).map(|it| it.0);
             let saved = notes.iter().find(|it| {
-                it.call == call && matches!(it.note, Note::Saved(id) if id.number >= seat.since)
+                it.branch_id == branch_id
+                    && matches!(it.note, Note::Saved(id) if id.number >= seat.since)
             });
             let leaves = later.clone().filter(|it| match it.view.stay_of(device) {
                 Some(stay) => {
@@ -192,11 +200,15 @@ impl<'a> Post<'a> {
         })
     }
 
-    fn is_sure(&self, who: CastIndex, memo: &Memoed, call: CallId) -> bool {
-        let Some(known) = self.newest(who, memo, call) else { return false };
+    fn is_sure(&self, who: CastIndex, memo: &Memoed, branch_id: BranchId) -> bool {
+        let Some(known) = self.newest(who, memo, branch_id) else { return false };
         let mut counts = self.memos(who, memo.id).filter(|it| it.life == memo.life);
-        let others =
-            self.case.chain.commits.iter().filter(|it| it.call != call && it.at > known.at);
+        let others = self
+            .case
+            .chain
+            .commits
+            .iter()
+            .filter(|it| it.branch_id != branch_id && it.at > known.at);
         let own = usize::from(known.seats.contains_key(&who));
         let has_moved =
             |time| others.clone().any(|it| it.at <= time && it.seats.contains_key(&who));
@@ -209,7 +221,7 @@ impl<'a> Post<'a> {
         !self.has_forgotten(who, NEVER - 1)
             && counts.any(|it| {
                 matches!(it.memo, Memo::Counted(got, _) if got + own >= known.view.majority())
-                    && self.newest(who, it, call).is_some_and(|it| it.id == known.id)
+                    && self.newest(who, it, branch_id).is_some_and(|it| it.id == known.id)
                     && !has_moved(it.at)
                     && !has_hung_up(it.at)
             })

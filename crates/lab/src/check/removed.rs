@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::{CallId, DeviceId};
+use muster_node::{BranchId, DeviceId};
 
 use super::chain::Commit;
 use super::findings::Findings;
@@ -35,11 +35,11 @@ pub fn check(case: &Case, findings: &mut Findings) {
         let mut seats = BTreeMap::new();
         let mut bars = BTreeMap::new();
         let mut seals = Vec::new();
-        for SealedLane { life, call, view, frames, notes_before, .. } in &witness.lanes {
-            let (life, call, under) = (*life, *call, case.chain.get(*call, *view));
+        for SealedLane { life, branch_id, view, frames, notes_before, .. } in &witness.lanes {
+            let (life, branch_id, under) = (*life, *branch_id, case.chain.get(*branch_id, *view));
             let seats = seats
-                .entry((life, call))
-                .or_insert_with(|| seat_changes(case, speaker, life, call));
+                .entry((life, branch_id))
+                .or_insert_with(|| seat_changes(case, speaker, life, branch_id));
             bars.entry(life).or_insert_with(|| known_outcasts(case, speaker, life));
             for &(sequence, latest) in frames {
                 // The record rounds times up, so any view that was the newest within that may be the one.
@@ -108,20 +108,21 @@ fn flaw(
     seal.under.is_some_and(omits).then_some("under a view that omits it")
 }
 
-/// Each time that this life's newest view of `call`, or its incarnation there, changed: that view, if it
+/// Each time that this life's newest view of `branch_id`, or its incarnation there, changed: that view, if it
 /// seats that incarnation.
 fn seat_changes<'a>(
     case: &Case<'a>,
     who: CastIndex,
     life: usize,
-    call: CallId,
+    branch_id: BranchId,
 ) -> Vec<(Micros, Option<&'a Commit>)> {
     let witness = &case.cast[who];
     let (mut newest, mut incarnation) = (None, None);
-    let notes = witness.notes.iter().filter(|noted| (noted.life, noted.call) == (life, call));
+    let notes =
+        witness.notes.iter().filter(|noted| (noted.life, noted.branch_id) == (life, branch_id));
     let changes = notes.filter_map(|noted| {
         match noted.note {
-            Note::Installed(id, _) => newest = case.chain.get(call, id.number),
+            Note::Installed(id, _) => newest = case.chain.get(branch_id, id.number),
             Note::Incarnation(new) => incarnation = Some(new),
             _ => return None,
         }

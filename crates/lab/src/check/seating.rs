@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use super::chain::Commit;
 use super::witness::{CastIndex, Noted};
@@ -16,7 +16,7 @@ use crate::record::entry::Note;
 pub struct Seating {
     who: CastIndex,
     life: usize,
-    call: CallId,
+    branch_id: BranchId,
     since: u32,
 }
 
@@ -27,12 +27,15 @@ impl Seating {
     /// The newest seat that this life has been given by the start of `epoch`.
     pub fn of(case: &Case, who: CastIndex, epoch: &Period) -> Option<Self> {
         let (state, commits) = (&epoch.peers[who], &case.chain.commits);
-        let call = state.home.or_else(|| case.cast[who].home(epoch.span.end - 1))?;
+        let branch_id = state.home.or_else(|| case.cast[who].home(epoch.span.end - 1))?;
         let past = &commits[..commits.partition_point(|commit| commit.at <= epoch.span.start)];
-        let seat =
-            past.iter().rev().filter(|it| it.call == call).find_map(|it| it.seats.get(&who))?;
+        let seat = past
+            .iter()
+            .rev()
+            .filter(|it| it.branch_id == branch_id)
+            .find_map(|it| it.seats.get(&who))?;
         let life = state.life as usize;
-        (seat.life == life).then_some(Self { who, life, call, since: seat.since })
+        (seat.life == life).then_some(Self { who, life, branch_id, since: seat.since })
     }
 
     pub fn readiness(self, case: &Case) -> Readiness {
@@ -54,17 +57,17 @@ impl Seating {
         life: usize,
         number: u32,
     ) -> impl Iterator<Item = &'a Noted> + Clone {
-        let view = case.chain.get(self.call, number);
+        let view = case.chain.get(self.branch_id, number);
         // A first view's key is made before the view is known, and hosts' clocks differ.
         let from = view.map_or(0, |view| view.proposed.min(view.at) - super::SECOND);
         let notes = case.cast[who].notes_from(from).iter();
-        notes.filter(move |noted| noted.life == life && noted.call == self.call)
+        notes.filter(move |noted| noted.life == life && noted.branch_id == self.branch_id)
     }
 
     /// The view with this seat whose key the note gives, and since when it is a committed one's.
     fn key<'a>(self, case: &'a Case, noted: &Noted) -> Option<(&'a Commit, Micros)> {
         let Note::Secret(id, _) = noted.note else { return None };
-        let view = case.chain.get(self.call, id.number).filter(|view| view.id == id)?;
+        let view = case.chain.get(self.branch_id, id.number).filter(|view| view.id == id)?;
         (view.seats.get(&self.who)?.since == self.since).then_some((view, noted.at.max(view.at)))
     }
 }
@@ -75,7 +78,7 @@ impl Readiness {
     pub fn shared_with(&self, case: &Case, other: CastIndex, from: Micros) -> Micros {
         let (Self(seating, ready), witness) = (self, &case.cast[other]);
         let past = witness.notes_until(from).iter().rev();
-        let current = past.filter(|noted| noted.call == seating.call).find_map(saved);
+        let current = past.filter(|noted| noted.branch_id == seating.branch_id).find_map(saved);
         let oldest = seating.since.max(current.unwrap_or_default());
         let mut first = NEVER;
         for noted in seating.notes(case, other, witness.part.life_at(from), oldest) {

@@ -52,7 +52,7 @@ pub fn check<'a>(case: &'a Case<'a>, findings: &mut Findings) {
         for lane in &witness.lanes {
             let sent = |&(sequence, sframe)| Sent { speaker, lane, sequence, sframe };
             by_view
-                .entry((lane.call, lane.view))
+                .entry((lane.branch_id, lane.view))
                 .or_default()
                 .extend(lane.samples.iter().map(sent));
         }
@@ -69,8 +69,8 @@ pub fn check<'a>(case: &'a Case<'a>, findings: &mut Findings) {
     let first = TRIES_PER_VIEW.max(budget / by_view.len().max(1));
     let others = 1.max(budget / by_view.values().map(Vec::len).sum::<usize>().max(1));
     let mut trial = SecrecyTrial { case, secrets: secrets(case), keys: BTreeMap::new() };
-    for ((call, number), frames) in by_view {
-        match case.chain.get(call, number) {
+    for ((branch_id, number), frames) in by_view {
+        match case.chain.get(branch_id, number) {
             Some(view) => trial.try_view(view, &frames, [first, others], findings),
             None => {
                 let detail =

@@ -54,11 +54,11 @@ fn flaws(
     let (mut flaws, mut judged) = (Vec::new(), BTreeMap::new());
     for view in seats.iter().map(Some).chain([None]) {
         while let Some(noted) = life.next().filter(|it| view.is_none_or(|view| it.at <= view.at)) {
-            if let Some((call, own)) = life.destination(&noted).zip(life.own())
-                && !life.cover(call, noted.at)
+            if let Some((branch_id, own)) = life.destination(&noted).zip(life.own())
+                && !life.cover(branch_id, noted.at)
             {
                 let at = case.script.clock(noted.at);
-                flaws.push((noted.at, format!("went to {call:.4} at {at}, {}", unasked(own))));
+                flaws.push((noted.at, format!("went to {branch_id:.4} at {at}, {}", unasked(own))));
             }
             life.advance();
         }
@@ -66,19 +66,19 @@ fn flaws(
         let holder = view.view.seat(&case.cast[who].device).map(|seat| seat.incarnation);
         let before = case.chain.before(view).and_then(|it| it.seats.get(&who));
         let is_rekeyed =
-            before.is_some_and(|it| judged.get(&(view.call, holder)) == Some(&it.since));
+            before.is_some_and(|it| judged.get(&(view.branch_id, holder)) == Some(&it.since));
         let flaw = match life.own() {
             _ if is_rekeyed || is_heir(case, who, view) => None,
-            Some(_) if life.cover_seat(view.call, view.at) => None,
+            Some(_) if life.cover_seat(view.branch_id, view.at) => None,
             Some(_) if !view.seats[&who].claimed => continue,
-            Some(own) => (!life.take_request(view.call, view.at)).then(|| unasked(own)),
+            Some(own) => (!life.take_request(view.branch_id, view.at)).then(|| unasked(own)),
             None if view.id.number > 1 || life.may_open(view.at) => None,
             None => frozen_in_reach(case, who, view.at)
                 .map(|it| format!("which it opened unasked beside peer {}", case.cast[it].peer)),
         };
-        judged.insert((view.call, holder), view.id.number);
-        let (at, number, call) = (case.script.clock(view.at), view.id.number, view.call);
-        let seated = |how| format!("was seated at {at} in view {number} of {call:.4}, {how}");
+        judged.insert((view.branch_id, holder), view.id.number);
+        let (at, number, branch_id) = (case.script.clock(view.at), view.id.number, view.branch_id);
+        let seated = |how| format!("was seated at {at} in view {number} of {branch_id:.4}, {how}");
         flaws.extend(flaw.map(|how| (view.at, seated(how))));
     }
     flaws
@@ -89,12 +89,12 @@ fn flaws(
 fn is_heir(case: &Case, who: CastIndex, view: &Commit) -> bool {
     let chain = case.chain;
     let parent = view.view.charter.ancestors.first();
-    let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
+    let closed = parent.and_then(|(branch_id, parting)| chain.get(*branch_id, parting.number.0));
     let lists = |closed: &Commit| {
         let mut voted = chain.intents.get(&closed.id.hash).into_iter().flatten();
         closed.seats.contains_key(&who) || voted.any(|it| it.list.iter().any(|it| it.0 == who))
     };
-    view.id.number == 1 && chain.follows_closing(view.call) && closed.is_some_and(lists)
+    view.id.number == 1 && chain.follows_closing(view.branch_id) && closed.is_some_and(lists)
 }
 
 /// Somebody with a seat in a call that had no quorum, whom `who` reached on good links until `at`.

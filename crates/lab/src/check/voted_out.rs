@@ -20,13 +20,13 @@ pub fn voted_out(case: &Case, speaker: CastIndex, listener: CastIndex) -> Spans 
     let shown = shown.filter_map(|noted| {
         let spares = |it: &&Noted| it.note == Note::Condemned(device, false);
         let spared = witness.notes_from(noted.at + 1).iter().find(spares);
-        Some((chain.last(noted.call, noted.at)?, noted.at..spared.map_or(NEVER, |it| it.at)))
+        Some((chain.last(noted.branch_id, noted.at)?, noted.at..spared.map_or(NEVER, |it| it.at)))
     });
     // Its vote for such a view may have won, until another view has.
     let doubts = chain.doubts.iter().filter(|((_, subject), _)| *subject == listener);
     let voted = doubts.filter_map(|((hash, _), votes)| {
         let view = chain.commits.iter().find(|view| view.id.hash == *hash)?;
-        let next = chain.get(view.call, view.id.number + 1).map_or(NEVER, |next| next.at);
+        let next = chain.get(view.branch_id, view.id.number + 1).map_or(NEVER, |next| next.at);
         Some((view, *votes.get(&speaker)?..next))
     });
     let while_remembered = |span: Range<Micros>| {
@@ -37,7 +37,8 @@ pub fn voted_out(case: &Case, speaker: CastIndex, listener: CastIndex) -> Spans 
     let until_overdue = |span: Range<Micros>| {
         let can_act = |it: &Period| {
             // A call of two expels nobody.
-            let view = it.peers[speaker].home.and_then(|call| chain.last(call, it.span.start));
+            let view =
+                it.peers[speaker].home.and_then(|branch_id| chain.last(branch_id, it.span.start));
             view.is_some_and(|view| view.seats.len() > 2)
                 && [speaker, listener].iter().all(|who| it.peers[*who].is_owed_progress())
         };

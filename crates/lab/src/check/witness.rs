@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
 
-use muster_node::{CallId, DeviceId, Digest, NoteId, Time};
+use muster_node::{BranchId, DeviceId, Digest, NoteId, Time};
 
 use super::script::{Script, Treatment, from_ms, micros};
 use super::spans::Spans;
@@ -38,9 +38,9 @@ pub struct Witness<'a> {
     /// What its screen said, in order of time.
     pub screens: Vec<Showing>,
     /// Each time that its [`Self::home`] changed.
-    pub moves: Vec<(Micros, CallId)>,
+    pub moves: Vec<(Micros, BranchId)>,
     /// The lives in which it had each call id.
-    pub bound: Vec<(usize, CallId)>,
+    pub bound: Vec<(usize, BranchId)>,
     /// When each life's record ends.
     pub recorded_until: BTreeMap<usize, Micros>,
     /// What it decrypted from each speaker, in order of sequence.
@@ -63,7 +63,7 @@ pub struct Witness<'a> {
 pub struct Noted {
     pub at: Micros,
     pub life: usize,
-    pub call: CallId,
+    pub branch_id: BranchId,
     pub note: Note,
 }
 
@@ -92,7 +92,7 @@ pub struct Play {
 /// The frames that one life encrypted under one key.
 pub struct SealedLane<'a> {
     pub life: usize,
-    pub call: CallId,
+    pub branch_id: BranchId,
     pub view: u32,
     pub key_id: u64,
     /// Each set of seats that it was for in turn, from their first frame to their last.
@@ -174,7 +174,7 @@ impl<'a> Cast<'a> {
             lives[peer].iter().for_each(|life| cast.read_life(who, life));
             let Witness { heard, notes, moves, .. } = &mut cast.witnesses[who];
             moves.extend(notes.iter().filter_map(|noted| Some((noted.at, noted.home()?))));
-            moves.dedup_by_key(|(_, call)| *call);
+            moves.dedup_by_key(|(_, branch_id)| *branch_id);
             heard.iter_mut().for_each(|plays| plays.sort_by_key(|play| play.sequence));
         }
         cast
@@ -224,7 +224,7 @@ impl<'a> Cast<'a> {
 
     fn read_life(&mut self, who: CastIndex, life: &Life<'a>) {
         // What the record has opened so far; `None` where it belongs to another call.
-        let mut slots: Vec<Option<CallId>> = Vec::new();
+        let mut slots: Vec<Option<BranchId>> = Vec::new();
         let mut streams: Vec<Option<(Option<CastIndex>, u32, i32)>> = Vec::new();
         let mut lanes: Vec<Option<usize>> = Vec::new();
         let offsets: Vec<_> = self.iter().map(|witness| witness.offset).collect();
@@ -267,9 +267,9 @@ impl<'a> Cast<'a> {
                 }
                 RecordEntry::Lane { slot, view, key_id } => {
                     lanes.push(call_of(slot).map(|_| me.lanes.len()));
-                    me.lanes.extend(call_of(slot).map(|call| SealedLane {
+                    me.lanes.extend(call_of(slot).map(|branch_id| SealedLane {
                         life: life.number,
-                        call,
+                        branch_id,
                         view,
                         key_id,
                         audiences: Vec::new(),
@@ -310,7 +310,7 @@ impl<'a> Cast<'a> {
                     self.certificates.extend(call_of(slot).map(|_| (hash, bytes)));
                 }
                 RecordEntry::Note(slot, note) => {
-                    let noted = |call| Noted { at, life: life.number, call, note };
+                    let noted = |branch_id| Noted { at, life: life.number, branch_id, note };
                     me.notes.extend(call_of(slot).map(noted));
                 }
                 RecordEntry::Look(call, news) if call == self.call => {
@@ -380,14 +380,14 @@ impl<'a> Witness<'a> {
     }
 
     /// The id of the call in which it had last been live by `time`, or to which it had moved.
-    pub fn home(&self, time: Micros) -> Option<CallId> {
+    pub fn home(&self, time: Micros) -> Option<BranchId> {
         self.moves[..self.moves.partition_point(|(at, _)| *at <= time)].last().map(|it| it.1)
     }
 
-    /// The first moment from `time` at which it says that it has a seat and a key in `call`.
-    pub fn live_from(&self, call: CallId, time: Micros) -> Option<Micros> {
+    /// The first moment from `time` at which it says that it has a seat and a key in `branch_id`.
+    pub fn live_from(&self, branch_id: BranchId, time: Micros) -> Option<Micros> {
         let live = |noted: &Noted| match noted.note {
-            Note::Live(live) if noted.call == call => Some(live),
+            Note::Live(live) if noted.branch_id == branch_id => Some(live),
             _ => None,
         };
         let (life, past) = (self.part.life_at(time), self.notes_until(time).iter().rev());
@@ -428,10 +428,10 @@ impl<'a> Witness<'a> {
 
 impl Noted {
     /// The call that this shows its peer to be in from now on.
-    pub fn home(&self) -> Option<CallId> {
+    pub fn home(&self) -> Option<BranchId> {
         match self.note {
             Note::Moved(successor) => Some(successor),
-            Note::Live(true) => Some(self.call),
+            Note::Live(true) => Some(self.branch_id),
             _ => None,
         }
     }

@@ -5,7 +5,7 @@ mod replay;
 
 use std::ops::Range;
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use self::replay::replay;
 pub use self::replay::{expelled_at, voted_at};
@@ -35,7 +35,7 @@ pub struct Period {
     pub span: Range<Micros>,
     pub healthy: bool,
     /// Which of the call and its successors are, each with all who reach its quorum, in order.
-    pub quorums: Vec<(CallId, Vec<CastIndex>)>,
+    pub quorums: Vec<(BranchId, Vec<CastIndex>)>,
     /// The call has started, and its last member has not hung up.
     pub open: bool,
     /// A running member is in no zone, and so relays between all of them.
@@ -58,7 +58,7 @@ pub struct PeerState {
     doubtful: bool,
     pub zone: Option<u16>,
     /// Its call has a member in no zone, though a relative of that call may have none.
-    bridged_in: Option<CallId>,
+    bridged_in: Option<BranchId>,
     /// The scenario has it in the call, and has asked it to join this many times.
     pub wanted: bool,
     pub joins: u32,
@@ -66,7 +66,7 @@ pub struct PeerState {
     /// The last view of a healthy call seats it.
     pub seated: bool,
     /// The id of a healthy call that it reaches, has a seat in and has not left for another.
-    pub home: Option<CallId>,
+    pub home: Option<BranchId>,
     /// The vote that it could give there.
     pub vote: Option<Standing>,
     /// It reaches a quorum.
@@ -136,13 +136,13 @@ impl Period {
         self.peers[a].is_up() && self.peers[b].is_up() && !self.parts(a, b)
     }
 
-    pub fn is_healthy(&self, call: CallId) -> bool {
-        self.quorums.iter().any(|(healthy, _)| *healthy == call)
+    pub fn is_healthy(&self, branch_id: BranchId) -> bool {
+        self.quorums.iter().any(|(healthy, _)| *healthy == branch_id)
     }
 
     /// Whether `who` reaches the quorum of that very call, and not just a relative's.
-    pub fn reaches_quorum_of(&self, who: CastIndex, call: CallId) -> bool {
-        self.quorums.iter().any(|(id, near)| *id == call && near.binary_search(&who).is_ok())
+    pub fn reaches_quorum_of(&self, who: CastIndex, branch_id: BranchId) -> bool {
+        self.quorums.iter().any(|(id, near)| *id == branch_id && near.binary_search(&who).is_ok())
     }
 
     /// Whether a split keeps the two apart, with nobody to relay between them.
@@ -152,8 +152,8 @@ impl Period {
 
     /// Whether some member could relay between the two, across any split.
     pub fn bridges(&self, a: CastIndex, b: CastIndex) -> bool {
-        let call = self.peers[a].bridged_in;
-        self.bridged || (call.is_some() && call == self.peers[b].bridged_in)
+        let branch_id = self.peers[a].bridged_in;
+        self.bridged || (branch_id.is_some() && branch_id == self.peers[b].bridged_in)
     }
 
     /// Whether a split lets what `from` sends get to `to`, though nothing gets back.

@@ -1,6 +1,6 @@
 //! Calls that are standing channels. People are told where their colleagues are, and nothing more.
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use super::Director;
 use super::cast::CallCast;
@@ -41,7 +41,7 @@ impl Director {
     }
 
     /// A `regroup` step has everybody in reach follow, also those who press no button.
-    pub(super) fn lead_channel(&mut self, call: CallIndex, peer: PeerIndex, successor: CallId) {
+    pub(super) fn lead_channel(&mut self, call: CallIndex, peer: PeerIndex, successor: BranchId) {
         if self.uses_card(call, peer) && self.cast.member(call, peer).regrouping {
             for other in self.cast.present(call, |member| member.belongs()) {
                 self.order(call, other, Chore::Follow(successor));
@@ -55,8 +55,8 @@ impl Director {
             return;
         }
         let CallCast { lineups, id, .. } = &self.cast.calls[call];
-        let people = |of: CallId| self.cast.present(call, |it| it.listens() && it.id == Some(of));
-        let rank = |&of: &CallId| (people(of).len(), Some(of) == *id);
+        let people = |of: BranchId| self.cast.present(call, |it| it.listens() && it.id == Some(of));
+        let rank = |&of: &BranchId| (people(of).len(), Some(of) == *id);
         self.cast.calls[call].id = lineups.keys().copied().max_by_key(rank).or(*id);
     }
 }

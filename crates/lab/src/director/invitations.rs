@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, Phase, Random, Ticket, Time};
+use muster_node::{BranchId, Phase, Random, Ticket, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -34,7 +34,7 @@ pub(super) struct Asking {
     pub handed: bool,
     refused: bool,
     /// The call that it is in, if it needs the ticket of a relative.
-    pub stranded_in: Option<CallId>,
+    pub stranded_in: Option<BranchId>,
     /// It was told that its call cannot merge, so only that other call's ticket will do.
     apart: bool,
     hosts_failed: usize,
@@ -157,11 +157,11 @@ impl Director {
     pub(super) fn keep_ticket(&mut self, call: CallIndex, ticket: Option<Ticket>) {
         let tickets = &mut self.cast.calls[call].tickets;
         if let Some(ticket) = ticket.filter(|ticket| !tickets.contains(ticket)) {
-            let (id, mut kept) = (ticket.call(), 0);
+            let (id, mut kept) = (ticket.branch_id(), 0);
             tickets.push_front(ticket);
             tickets.retain(|it| {
-                kept += usize::from(it.call() == id);
-                it.call() != id || kept <= TICKETS_KEPT
+                kept += usize::from(it.branch_id() == id);
+                it.branch_id() != id || kept <= TICKETS_KEPT
             });
         }
     }
@@ -171,17 +171,18 @@ impl Director {
         let keyless = self.cast.present(call, Member::has_key).is_empty();
         let CallCast { members, tickets, id, .. } = &mut self.cast.calls[call];
         // A successor can vanish with the disks that held it.
-        let is_held = |call| members.values().any(|m| m.id == Some(call) && m.asking.is_none());
+        let is_held =
+            |branch_id| members.values().any(|m| m.id == Some(branch_id) && m.asking.is_none());
         // Nobody hangs up on the call that they hold in order to try an old ticket for another.
-        let has_ticket = |call| tickets.iter().any(|it| it.call() == call);
+        let has_ticket = |branch_id| tickets.iter().any(|it| it.branch_id() == branch_id);
         let is_bound = |it: &&Member| {
             it.holds_a_call() && (it.phase != Some(Phase::Leaving) || it.id.is_some_and(has_ticket))
         };
         let own = members.get(&guest).filter(is_bound).and_then(|it| it.id);
-        let mut ids = id.iter().copied().chain(tickets.iter().map(Ticket::call));
+        let mut ids = id.iter().copied().chain(tickets.iter().map(Ticket::branch_id));
         let named = own.or(ids.find(|id| is_held(*id) && has_ticket(*id)));
         let mut tickets: Vec<_> = tickets.iter().collect();
-        tickets.retain(|ticket| named.is_none_or(|id| ticket.call() == id));
+        tickets.retain(|ticket| named.is_none_or(|id| ticket.branch_id() == id));
         tickets.truncate(TICKETS_KEPT);
         let Some(member) = members.get_mut(&guest).filter(|_| is_up) else { return };
         let Some(asking) = &mut member.asking else { return };

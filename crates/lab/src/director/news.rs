@@ -2,7 +2,7 @@
 
 use std::collections::btree_map::Entry;
 
-use muster_node::{CallId, Ending, Phase, Refusal, Time};
+use muster_node::{BranchId, Ending, Phase, Refusal, Time};
 
 use super::Director;
 use super::cast::{CastMember, Member, ProcessState};
@@ -36,7 +36,7 @@ impl Director {
         self.run_waiting_steps();
     }
 
-    fn ready(&mut self, peer: PeerIndex, held: &[CallId]) {
+    fn ready(&mut self, peer: PeerIndex, held: &[BranchId]) {
         self.cast.peers[peer].process = ProcessState::Up;
         self.progress = self.now;
         for call in self.cast.peers[peer].calls.clone() {
@@ -107,7 +107,7 @@ impl Director {
         }
     }
 
-    fn phase(&mut self, call: CallIndex, peer: PeerIndex, id: CallId, phase: Phase) {
+    fn phase(&mut self, call: CallIndex, peer: PeerIndex, id: BranchId, phase: Phase) {
         self.learn_id(call, id);
         self.cast.calls[call].leave_phase(self.now, peer);
         let member = self.cast.member(call, peer);
@@ -162,7 +162,7 @@ impl Director {
         }
     }
 
-    fn learn_id(&mut self, call: CallIndex, id: CallId) {
+    fn learn_id(&mut self, call: CallIndex, id: BranchId) {
         let call = &mut self.cast.calls[call];
         call.id.get_or_insert(id);
         if !call.ids.contains(&id) {

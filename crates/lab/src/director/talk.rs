@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use muster_node::{CallId, Time};
+use muster_node::{BranchId, Time};
 use rand::seq::IndexedRandom;
 
 use super::cast::Member;
@@ -33,9 +33,9 @@ pub(super) struct Remaining {
     /// It does not talk. It needs the others to hold its key, and not to hear it.
     muted: bool,
     /// The newest view when it began.
-    began_in: Option<(CallId, u32)>,
+    began_in: Option<(BranchId, u32)>,
     /// The first view since then that it has saved with its key.
-    keyed_in: Option<(CallId, u32)>,
+    keyed_in: Option<(BranchId, u32)>,
 }
 
 impl Director {
@@ -191,7 +191,7 @@ impl Director {
         let is_silent = wait.muted || member.held && !(self.paced && state.roll.is_some());
         let holds_key = |other: &PeerIndex| {
             let Member { id, view, .. } = state.members[other];
-            let has = |(call, number)| id == Some(call) && view >= number;
+            let has = |(branch_id, number)| id == Some(branch_id) && view >= number;
             wait.keyed_in.is_some_and(|it| has(it) || self.cast.peers[*other].disk.full)
         };
         let lacking = wait.unheard_by.iter().filter(|other| !(is_silent && holds_key(other)));

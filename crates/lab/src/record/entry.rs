@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use muster_node::{Ballot, CallId, DeviceId, Digest, NoteId, Refusal};
+use muster_node::{Ballot, BranchId, DeviceId, Digest, NoteId, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::memo::Memo;
@@ -24,7 +24,7 @@ pub(crate) enum RecordEntry<'a> {
     /// The clock moves on by this many microseconds. Frames carry their own time.
     Clock(u64),
     /// Opens the next slot.
-    Bind(CallId, CallIndex),
+    Bind(BranchId, CallIndex),
     /// Opens the next stream: what this peer hears from one speaker.
     Stream(CallIndex, DeviceId),
     /// The stream's next frame was decrypted, this long after its capture.
@@ -113,7 +113,7 @@ pub(crate) enum Note {
     },
     Forgot,
     Refused(Refusal),
-    Moved(CallId),
+    Moved(BranchId),
     Ended,
     /// A frame that was sent has no SFrame header.
     Unreadable,
@@ -126,7 +126,7 @@ pub(crate) enum Note {
     /// Its person has pressed the button afresh on this call, or has asked to go there.
     Pressed,
     /// The peer asks for a silent seat in this relative, for a merge.
-    Scouts(CallId),
+    Scouts(BranchId),
     /// Its person has chosen Regroup or Open, or has given it a ticket.
     Acted(Act),
     /// The peer says that it is hanging up.
@@ -136,7 +136,7 @@ pub(crate) enum Note {
     /// The peer warns that another device has its identity.
     Twin,
     /// The peer offers its person to follow a regroup to this call.
-    Offered(CallId),
+    Offered(BranchId),
     /// The peer shows a majority's yes to expelling this device, or with `false` that noes have defeated it.
     Condemned(DeviceId, bool),
     /// The peer has been given the notice about this device, by its person or a member.
@@ -151,9 +151,9 @@ pub(crate) enum Note {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Act {
     /// Gives the peer a ticket for this call.
-    Ticket(CallId),
+    Ticket(BranchId),
     /// Chooses Regroup, which sets out for this call.
-    Regroup(CallId),
+    Regroup(BranchId),
     /// Chooses to open the channel.
     Open,
 }

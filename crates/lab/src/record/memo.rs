@@ -1,6 +1,6 @@
 //! What a record says of alerts and texts.
 
-use muster_node::{Body, CallId, DeviceId, Note, NoteId, NoteNews, Origin};
+use muster_node::{Body, BranchId, CallId, DeviceId, Note, NoteId, NoteNews};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{ViewId, fingerprint};
@@ -9,11 +9,11 @@ use super::entry::{ViewId, fingerprint};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Memo {
     /// The person wrote it, in the call with this id.
-    Wrote(CallId, Wording),
+    Wrote(BranchId, Wording),
     /// The person was refused. It has no id.
     Refused,
     /// The person sent it again there, to those who were away.
-    Resent(CallId),
+    Resent(BranchId),
     /// The person cancelled their alert. The id is the ending's.
     Cancelled,
     /// The person acknowledged it.
@@ -35,7 +35,7 @@ pub(crate) enum Memo {
     /// The peer sent it under this view, so that these could open it.
     Sealed(ViewId, Vec<DeviceId>),
     /// The person called the roll there.
-    Called(CallId),
+    Called(BranchId),
     /// The peer had these on that roll.
     Listed(Vec<DeviceId>),
     /// These stood at the peer once a branch of the call had ended. It has no id.
@@ -84,8 +84,8 @@ impl Wording {
 }
 
 /// The notes of one call that a write holds whole. Each begins with its id and the call's origin.
-pub(super) fn notes_in(written: &[u8], origin: Origin) -> impl Iterator<Item = NoteId> {
-    let starts = written.windows(8 + origin.0.len()).enumerate();
-    let starts = starts.filter(move |(_, it)| it[8..] == origin.0);
+pub(super) fn notes_in(written: &[u8], call_id: CallId) -> impl Iterator<Item = NoteId> {
+    let starts = written.windows(8 + call_id.0.len()).enumerate();
+    let starts = starts.filter(move |(_, it)| it[8..] == call_id.0);
     starts.filter_map(|(at, _)| Note::id_at_start_of(&written[at..]))
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use muster_node::{
-    Action, Board, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, NoteId, Origin,
+    Action, Board, BranchId, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, NoteId,
     Phase, Sealed, Time, Trace, Transmit, View, Write,
 };
 
@@ -48,7 +48,7 @@ struct RecordWriter<S> {
 }
 
 struct RecordedCall {
-    id: CallId,
+    id: BranchId,
     index: CallIndex,
     size: frames::FrameSize,
     streams: Vec<RecordedStream>,
@@ -107,7 +107,7 @@ impl<S: Sink> Recorder<S> {
     }
 
     /// Says which of the scenario's calls `id` is. Successors are bound without being told.
-    pub fn bind(&mut self, id: CallId, index: CallIndex, size: frames::FrameSize) {
+    pub fn bind(&mut self, id: BranchId, index: CallIndex, size: frames::FrameSize) {
         if self.slot(id).is_none() {
             self.out.put(&RecordEntry::Bind(id, index));
             let (streams, lanes, written) = Default::default();
@@ -133,24 +133,24 @@ impl<S: Sink> Recorder<S> {
         is_news.then(|| &*self.shown.entry(call).insert_entry(shown).into_mut())
     }
 
-    /// The person has chosen, by an act of their own, to be heard in `call`.
-    pub fn pressed(&mut self, now: Time, call: CallId) {
-        if let Some(slot) = self.slot(call) {
+    /// The person has chosen, by an act of their own, to be heard in `branch_id`.
+    pub fn pressed(&mut self, now: Time, branch_id: BranchId) {
+        if let Some(slot) = self.slot(branch_id) {
             self.note(now, slot, Note::Pressed);
         }
     }
 
-    /// The person has acted to get into a call, and is in `call` meanwhile.
-    pub(crate) fn acted(&mut self, now: Time, call: CallId, act: Act) {
-        if let Some(slot) = self.slot(call) {
+    /// The person has acted to get into a call, and is in `branch_id` meanwhile.
+    pub(crate) fn acted(&mut self, now: Time, branch_id: BranchId, act: Act) {
+        if let Some(slot) = self.slot(branch_id) {
             self.note(now, slot, Note::Acted(act));
         }
     }
 
     /// The write of the last [`Action::Save`] is really synced, or has failed. Call this before
     /// telling the peer.
-    pub fn write_done(&mut self, now: Time, call: CallId, synced: bool) {
-        if let Some(slot) = self.slot(call) {
+    pub fn write_done(&mut self, now: Time, branch_id: BranchId, synced: bool) {
+        if let Some(slot) = self.slot(branch_id) {
             self.note(now, slot, Note::WriteDone { synced });
         }
     }
@@ -158,28 +158,28 @@ impl<S: Sink> Recorder<S> {
     /// The same for the last [`Action::SaveNotes`].
     pub(crate) fn notes_done(&mut self, now: Time, synced: bool) {
         let page = std::mem::take(&mut self.page);
-        for origin in self.origins().into_iter().filter(|_| synced) {
-            notes_in(&page, origin).for_each(|id| self.memo(now, origin, id, Memo::Synced));
+        for call_id in self.call_ids().into_iter().filter(|_| synced) {
+            notes_in(&page, call_id).for_each(|id| self.memo(now, call_id, id, Memo::Synced));
         }
     }
 
     /// Records the notes that this life has found on its disk.
     pub(crate) fn restored(&mut self, now: Time, board: &Board) {
-        for held in self.origins().into_iter().flat_map(|origin| board.notes(origin)) {
+        for held in self.call_ids().into_iter().flat_map(|call_id| board.notes(call_id)) {
             let answers = held.answers().iter().map(|(device, _)| *device).collect();
             let (stands, acknowledged) = (held.stands(), held.is_answered());
             let memo = Memo::Restored { stands, got: held.count().0, acknowledged, answers };
-            self.memo(now, held.note.origin, held.note.id(), memo);
+            self.memo(now, held.note.call_id, held.note.id(), memo);
             if matches!(held.note.body, muster_node::Body::Text(_)) {
                 let memo = Memo::Offered(held.absent().map(|it| *it.0).collect());
-                self.memo(now, held.note.origin, held.note.id(), memo);
+                self.memo(now, held.note.call_id, held.note.id(), memo);
             }
         }
     }
 
     /// Records something about a note of the call of this origin.
-    pub(crate) fn memo(&mut self, now: Time, origin: Origin, id: NoteId, memo: Memo) {
-        if let Some(call) = self.calls.iter().find(|call| call.id.origin() == origin) {
+    pub(crate) fn memo(&mut self, now: Time, call_id: CallId, id: NoteId, memo: Memo) {
+        if let Some(call) = self.calls.iter().find(|call| call.id.call_id() == call_id) {
             self.out.put_at(now, &RecordEntry::Memo(call.index, id, memo));
         }
     }
@@ -196,7 +196,7 @@ impl<S: Sink> Recorder<S> {
 
     /// Records an action. Those of a call that is not bound are left out.
     pub fn action(&mut self, now: Time, action: &Action) {
-        let call = match action {
+        let branch_id = match action {
             Action::Send(transmit) => return self.sent(now, transmit),
             Action::Keep(kept) => return self.kept(now, kept),
             Action::Groups(_) | Action::Archive(..) | Action::TryDisk | Action::Ring(_) => return,
@@ -204,18 +204,20 @@ impl<S: Sink> Recorder<S> {
             Action::SaveNotes(Write::Append(page) | Write::Replace(page)) => {
                 return self.page.clone_from(page);
             }
-            Action::Note(origin, news) => {
+            Action::Note(call_id, news) => {
                 let Some((id, memo)) = Memo::of(news) else { return };
-                return self.memo(now, *origin, id, memo);
+                return self.memo(now, *call_id, id, memo);
             }
-            Action::Save(call, _)
-            | Action::Forget(call)
-            | Action::Play(call, ..)
-            | Action::Event(call, _)
-            | Action::Trace(call, _)
-            | Action::Sealed(call, _) => *call,
+            Action::Save(branch_id, _)
+            | Action::Forget(branch_id)
+            | Action::Play(branch_id, ..)
+            | Action::Event(branch_id, _)
+            | Action::Trace(branch_id, _)
+            | Action::Sealed(branch_id, _) => *branch_id,
         };
-        let Some(slot) = self.slot(call).or_else(|| self.bind_by_ancestors(action)) else { return };
+        let Some(slot) = self.slot(branch_id).or_else(|| self.bind_by_ancestors(action)) else {
+            return;
+        };
         match action {
             Action::Send(_)
             | Action::Groups(_)
@@ -256,26 +258,27 @@ impl<S: Sink> Recorder<S> {
         self.out.sink
     }
 
-    fn origins(&self) -> BTreeSet<Origin> {
-        self.calls.iter().map(|call| call.id.origin()).collect()
+    fn call_ids(&self) -> BTreeSet<CallId> {
+        self.calls.iter().map(|call| call.id.call_id()).collect()
     }
 
-    fn slot(&self, id: CallId) -> Option<CallSlot> {
+    fn slot(&self, id: BranchId) -> Option<CallSlot> {
         self.calls.iter().rposition(|call| call.id == id)
     }
 
-    fn bind_successor(&mut self, parent: CallSlot, successor: CallId) {
+    fn bind_successor(&mut self, parent: CallSlot, successor: BranchId) {
         self.bind(successor, self.calls[parent].index, self.calls[parent].size);
     }
 
     /// A successor's first view may be traced before the peer says that it has moved.
     fn bind_by_ancestors(&mut self, action: &Action) -> Option<CallSlot> {
-        let Action::Trace(call, Trace::Installed(view, _) | Trace::Secret(view, _)) = action else {
+        let Action::Trace(branch_id, Trace::Installed(view, _) | Trace::Secret(view, _)) = action
+        else {
             return None;
         };
         let parent = view.charter.ancestors.iter().find_map(|(id, _)| self.slot(*id))?;
-        self.bind_successor(parent, *call);
-        self.slot(*call)
+        self.bind_successor(parent, *branch_id);
+        self.slot(*branch_id)
     }
 
     fn note(&mut self, now: Time, slot: CallSlot, note: Note) {
@@ -415,7 +418,7 @@ impl<S: Sink> Recorder<S> {
             }
             Trace::Restored(view) => Note::Restored(self.write_view(slot, view)),
             Trace::Incarnation(incarnation) => Note::Incarnation(*incarnation),
-            Trace::Scouts(call) => Note::Scouts(*call),
+            Trace::Scouts(branch_id) => Note::Scouts(*branch_id),
             Trace::Agrees(subject) => Note::Seconded(*subject),
             Trace::LetsIn(guest) => Note::LetIn(*guest),
             Trace::Secret(view, secret) => Note::Secret(id(view), *secret.0),

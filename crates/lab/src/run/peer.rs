@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context as _, Result, ensure};
 use muster_node::{
-    Action, App, CallId, Config, Context, Driver, Peer, Store, Time, Transmit, fresh_random,
+    Action, App, BranchId, Config, Context, Driver, Peer, Store, Time, Transmit, fresh_random,
 };
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
@@ -184,8 +184,8 @@ impl App for LabPeer {
         }
     }
 
-    fn handle_saved(&mut self, cx: &mut Context, call: CallId, result: &io::Result<()>) {
-        self.actor.handle_saved(cx.now, call, result.is_ok());
+    fn handle_saved(&mut self, cx: &mut Context, branch_id: BranchId, result: &io::Result<()>) {
+        self.actor.handle_saved(cx.now, branch_id, result.is_ok());
     }
 
     fn handle_notes_saved(&mut self, cx: &mut Context, result: &io::Result<()>) {

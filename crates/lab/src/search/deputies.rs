@@ -282,9 +282,9 @@ impl Shift {
             // People take their time, and each a different one.
             let regroups = *told > 0 && told.is_multiple_of(30 + 3 * peer as u64);
             let has_regrouped = self.site.operate(peer, |it, now| {
-                it.press(now, call.call, now);
-                _ = it.speak(now, call.call, &frame, now);
-                regroups && it.regroup(now, call.call).is_ok()
+                it.press(now, call.branch_id, now);
+                _ = it.speak(now, call.branch_id, &frame, now);
+                regroups && it.regroup(now, call.branch_id).is_ok()
             });
             if has_regrouped {
                 *self.counts.entry("regroup").or_default() += 1;

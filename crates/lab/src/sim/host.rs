@@ -237,9 +237,9 @@ impl SimHost {
             SimInput::Alarm => {
                 while let Some((_, write)) = writes.pop_front_if(|(ends, ..)| *ends <= now) {
                     let saved = carry_out(&mut self.store, &write);
-                    if let DiskJob::Save(call, _) = write {
-                        actor.handle_saved(now, call, saved);
-                        peer.handle_saved(now, call, saved);
+                    if let DiskJob::Save(branch_id, _) = write {
+                        actor.handle_saved(now, branch_id, saved);
+                        peer.handle_saved(now, branch_id, saved);
                     } else if let DiskJob::SaveNotes(_) = write {
                         actor.handle_notes_saved(now, saved);
                         peer.handle_notes_saved(now, saved);
@@ -276,13 +276,17 @@ impl SimHost {
     /// Starts the action on the disk, if it is for the disk.
     pub fn queue_write(&mut self, now: Time, action: Action) {
         let (syncs, write) = match action {
-            Action::Save(call, write @ Write::Append(_)) => (1, DiskJob::Save(call, write)),
-            Action::Save(call, write @ Write::Replace(_)) => (2, DiskJob::Save(call, write)),
+            Action::Save(branch_id, write @ Write::Append(_)) => {
+                (1, DiskJob::Save(branch_id, write))
+            }
+            Action::Save(branch_id, write @ Write::Replace(_)) => {
+                (2, DiskJob::Save(branch_id, write))
+            }
             Action::SaveNotes(write @ Write::Append(_)) => (1, DiskJob::SaveNotes(write)),
             Action::SaveNotes(write @ Write::Replace(_)) => (2, DiskJob::SaveNotes(write)),
             Action::SaveOrders(page) => (2, DiskJob::SaveOrders(page)),
-            Action::Forget(call) => (1, DiskJob::Forget(call)),
-            Action::Archive(call, pages) => (0, DiskJob::Archive(call, pages)),
+            Action::Forget(branch_id) => (1, DiskJob::Forget(branch_id)),
+            Action::Archive(branch_id, pages) => (0, DiskJob::Archive(branch_id, pages)),
             Action::TryDisk => return self.start_job(now, self.sync, DiskJob::TryDisk),
             Action::Keep(notices) => (2, DiskJob::Keep(notices)),
             _ => return,
@@ -346,11 +350,11 @@ impl Unread {
 
 fn carry_out(store: &mut Store<SimDisk>, change: &DiskJob) -> bool {
     match change {
-        DiskJob::Save(call, write) => store.save(*call, write).is_ok(),
+        DiskJob::Save(branch_id, write) => store.save(*branch_id, write).is_ok(),
         DiskJob::SaveNotes(write) => store.save_notes(write).is_ok(),
         DiskJob::SaveOrders(page) => store.save_orders(page).is_ok(),
-        DiskJob::Forget(call) => store.forget(*call).is_ok(),
-        DiskJob::Archive(call, pages) => store.archive(*call, pages).is_ok(),
+        DiskJob::Forget(branch_id) => store.forget(*branch_id).is_ok(),
+        DiskJob::Archive(branch_id, pages) => store.archive(*branch_id, pages).is_ok(),
         DiskJob::TryDisk => store.try_disk().is_ok(),
         DiskJob::Keep(notices) => store.keep(notices).is_ok(),
     }

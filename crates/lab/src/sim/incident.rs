@@ -13,7 +13,7 @@ mod witness;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use muster_node::{CallId, CallStatus, DeviceId, Disk, Event, Peer, Phase, Time, Trace};
+use muster_node::{BranchId, CallStatus, DeviceId, Disk, Event, Peer, Phase, Time, Trace};
 
 pub(super) use self::witness::Onlooker;
 use super::host::SimInput;
@@ -168,9 +168,9 @@ impl Incident {
 
     /// The call as `peer` sees it, if it runs and is in it.
     pub fn status(&mut self, peer: PeerIndex) -> Option<CallStatus> {
-        let id = self.call_id(peer)?;
+        let id = self.branch_id(peer)?;
         let calls = self.sim.hosts[peer].peer()?.status(self.sim.now);
-        calls.into_iter().find(|status| status.call == id)
+        calls.into_iter().find(|status| status.branch_id == id)
     }
 
     /// The members of `peer`'s current view, in rising order. Empty if it has none.
@@ -187,9 +187,9 @@ impl Incident {
     pub fn command<R>(
         &mut self,
         peer: PeerIndex,
-        command: impl FnOnce(&mut Peer, Time, CallId) -> R,
+        command: impl FnOnce(&mut Peer, Time, BranchId) -> R,
     ) -> R {
-        let id = self.call_id(peer).expect("the peer is in the call");
+        let id = self.branch_id(peer).expect("the peer is in the call");
         self.operate(peer, |peer, now| command(peer, now, id))
     }
 
@@ -246,10 +246,10 @@ impl Incident {
         report
     }
 
-    fn call_id(&mut self, peer: PeerIndex) -> Option<CallId> {
+    fn branch_id(&mut self, peer: PeerIndex) -> Option<BranchId> {
         match self.next_frame {
-            Some(_) => self.calls(peer).first().copied(),
-            None => self.sim.director.call_id(0, peer),
+            Some(_) => self.branch_ids(peer).first().copied(),
+            None => self.sim.director.branch_id(0, peer),
         }
     }
 

@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{Action, CallId, EpochSecret, Forger, Heckler, Trace, Transmit, View};
+use muster_node::{Action, BranchId, EpochSecret, Forger, Heckler, Trace, Transmit, View};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -89,20 +89,20 @@ impl Sim {
     }
 
     /// Gives a thief the peer's snapshot, to use against these calls.
-    pub(super) fn steal(&mut self, briefing: &Briefing, calls: &[CallId]) {
+    pub(super) fn steal(&mut self, briefing: &Briefing, branch_ids: &[BranchId]) {
         let Thieves { gang, keys, hecklers, .. } = &mut self.thieves;
         let mut config = briefing.config(lair(gang.len()));
         let held = keys
             .get(briefing.peer)
             .into_iter()
             .flatten()
-            .filter(|(view, _)| calls.contains(&view.call()));
+            .filter(|(view, _)| branch_ids.contains(&view.branch_id()));
         let heckler =
             Heckler::new(config.identity.clone(), held.cloned().collect(), config.random.fork());
         hecklers.extend(heckler.map(|heckler| (gang.len(), heckler)));
         let copy = self.hosts[briefing.peer].run_snapshot(self.now, config);
         let mut forgers = copy.into_forgers();
-        forgers.retain(|forger| calls.contains(&forger.call()));
+        forgers.retain(|forger| branch_ids.contains(&forger.branch_id()));
         gang.push((briefing.peer, forgers));
         if gang.len() == 1 {
             self.agenda.push(self.now, SimEvent::Thieves);

@@ -13,7 +13,8 @@ fn answer(site: &mut Incident, voter: usize, subject: usize, yes: bool) {
     let about = Vec::from_iter(polls.iter().filter(|poll| poll.subject == subject));
     assert!(!about.is_empty(), "person {voter} is not asked");
     for poll in about {
-        site.command(voter, |peer, now, call| peer.vote(now, call, poll.id, yes)).unwrap();
+        site.command(voter, |peer, now, branch_id| peer.vote(now, branch_id, poll.id, yes))
+            .unwrap();
     }
 }
 
@@ -124,7 +125,9 @@ fn the_noes_of_a_large_call_reach_whoever_holds_the_bar() {
     site.fall_silent().join_channel("3", MED, Alone).advance(2_000);
     site.join_channel("2,4-39", MED, WithCompany).within(20_000, |it| it.members(3).len() == 38);
     site.join_channel("0", MED, WithCompany).advance(5_000).vote("3-24", false);
-    site.within(10_000, |it| it.command(0, |peer, _, call| peer.barred_listeners(call).is_empty()));
+    site.within(10_000, |it| {
+        it.command(0, |peer, _, branch_id| peer.barred_listeners(branch_id).is_empty())
+    });
 }
 
 #[test]
@@ -132,7 +135,7 @@ fn an_outvoted_no_is_not_given_again_when_a_restart_asks_about_the_bar() {
     let mut site = site(5, 1);
     gather(&mut site, "0-4");
     let subject = site.device(4);
-    site.command(1, |peer, now, call| peer.expel(now, call, subject)).unwrap();
+    site.command(1, |peer, now, branch_id| peer.expel(now, branch_id, subject)).unwrap();
     site.advance(200).vote("3", false).vote("2", true).advance(2_000);
     site.split(&["0,3", "1,2", "4"]).advance(4_000).vote("0", true).advance(4_000);
     site.split(&["0,3,4", "1,2"]).within(10_000, |it| it.members(0) == [0, 3, 4]);
@@ -146,7 +149,9 @@ fn an_earlier_vote_does_not_hold_up_a_revocation() {
         let mut site = Incident::by_hand(5);
         let ticket = site.issue_cards("0-3", &[]).start(0, false);
         let subject = site.join("1-4", &ticket).becomes_call_of("0-4", 3_000).device(3);
-        site.advance(5_000).command(0, |peer, now, call| peer.expel(now, call, subject)).unwrap();
+        site.advance(5_000)
+            .command(0, |peer, now, branch_id| peer.expel(now, branch_id, subject))
+            .unwrap();
         site.advance(200).vote("1", second_says_yes).vote("2", false).advance(3_000);
         let lost = site.operate(3, |peer, _| peer.card().unwrap().credential().clone());
         let notice = site.authority().revoke(&lost);
@@ -231,10 +236,10 @@ fn newcomers_are_rid_of_one_persons_bar_by_joining_again_and_saying_no() {
 fn a_restart_forgets_nobody_who_was_named_as_barred_at_a_closing() {
     let mut site = after_an_expulsion(6, 1);
     gather(&mut site, "3-5");
-    let closed = site.join_channel("0", MED, WithCompany).advance(3_000).calls(3);
+    let closed = site.join_channel("0", MED, WithCompany).advance(3_000).branch_ids(3);
     site.restart("0,5", "intact").becomes_call_of("0,3-5", 10_000).make("0", "kill");
     never_hears(site.join_channel("2", MED, WithCompany), 2, &[3], 8_000);
-    assert!(site.calls(3) != closed && site.members(3) == [2, 3, 4, 5]);
+    assert!(site.branch_ids(3) != closed && site.members(3) == [2, 3, 4, 5]);
     never_hears(site.restart("3", "intact"), 2, &[3], 8_000);
     assert!(site.hears(4, 3) && site.press("3").advance(500).hears(2, 3));
     assert!(site.restart("3", "intact").advance(3_000).hears(2, 3));

@@ -193,7 +193,7 @@ fn a_ticket_can_be_given_though_the_leader_ignores_a_revocation() {
     site.go_up("1-4").becomes_call_of("0-4", SOON);
     site.edit(1, PlanEdit::Revoke("K4".into()));
     site.becomes_call_of("0-3", SOON).advance(4 * SOON);
-    let ticket = site.command(2, |peer, now, call| peer.invite(now, call));
+    let ticket = site.command(2, |peer, now, branch_id| peer.invite(now, branch_id));
     assert!(ticket.is_ok(), "no ticket");
 }
 
@@ -229,7 +229,7 @@ fn a_walk_in_is_verified_and_rung_until_the_period_is_closed() {
         assert!(site.vouch(0, 3, vec![MED.parse().unwrap()]));
         site.show_lan("3", 0).becomes_call_of("0-3", 2 * SOON);
         let vouched = |site: &mut Incident| {
-            let all = site.command(2, |it, _, call| it.verified(call));
+            let all = site.command(2, |it, _, branch_id| it.verified(branch_id));
             Vec::from_iter(
                 all.iter().filter_map(|it| Some(format!("{} {}", it.callsign, it.vouched_by()?))),
             )
@@ -264,7 +264,8 @@ fn six_thousand_assignments_cross_a_thin_link_and_nobody_has_a_gap() {
         sequence += 1;
         for speaker in [2, 9] {
             let frame = muster_node::Frame { sequence, payload: vec![0; 80] };
-            site.command(speaker, |it, now, call| it.speak(now, call, &frame, now)).unwrap();
+            site.command(speaker, |it, now, branch_id| it.speak(now, branch_id, &frame, now))
+                .unwrap();
         }
         site.advance(20);
     };

@@ -9,9 +9,9 @@ use crate::{MED, bars, expel, for_seeds, gather, open, refusal, site, site_with}
 fn a_live_call_is_found_and_entered_by_the_vote() {
     let mut site = site(4, 1);
     gather(&mut site, "0-2");
-    let (call, before) = (site.calls(0), site.view_number(0));
+    let (branch_id, before) = (site.branch_ids(0), site.view_number(0));
     site.join_channel("3", "med-1", WithCompany).within(200, |site| site.all_hear("0-3"));
-    assert_eq!((site.calls(3), site.view_number(3)), (call, before + 1));
+    assert_eq!((site.branch_ids(3), site.view_number(3)), (branch_id, before + 1));
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn a_channel_opens_again_after_somebody_came_just_as_its_last_members_hung_up() 
         gather(&mut site, "0,1");
         site.advance(1_000).join_channel("2", MED, WithCompany).advance(seed / 4 * 4);
         for leaver in if seed % 4 < 2 { [0, 1] } else { [1, 0] } {
-            site.command(leaver, |peer, now, call| peer.leave(now, call)).unwrap();
+            site.command(leaver, |peer, now, branch_id| peer.leave(now, branch_id)).unwrap();
             site.advance(seed % 3 * 5);
         }
         site.advance(2_000).join_channel(&returner.to_string(), MED, WithCompany);
@@ -43,9 +43,9 @@ fn a_channel_opens_again_after_somebody_came_just_as_its_last_members_hung_up() 
 fn a_person_who_stops_looking_is_not_drawn_in() {
     let mut site = site(2, 1);
     site.join_channel("0", MED, WithCompany).advance(100);
-    site.command(0, |peer, now, call| peer.leave(now, call)).unwrap();
+    site.command(0, |peer, now, branch_id| peer.leave(now, branch_id)).unwrap();
     open(&mut site, 1);
-    assert_eq!(site.advance(3_000).calls(0), []);
+    assert_eq!(site.advance(3_000).branch_ids(0), []);
     site.join_channel("0", MED, WithCompany).becomes_call_of("0,1", 1_000);
 }
 
@@ -74,9 +74,9 @@ fn a_minority_admits_nobody_and_the_newcomer_enters_at_the_heal() {
     site.join_channel("5,6", MED, WithCompany).advance(15_000);
     assert_eq!([5, 6].map(|newcomer| refusal(&mut site, newcomer)), [Some(Refusal::CutOff); 2]);
     assert_eq!((site.view_number(3), site.phase(3)), (frozen, Some(Phase::CutOff)));
-    let original = site.calls(0);
+    let original = site.branch_ids(0);
     site.heal().becomes_call_of("0-6", 3_000);
-    assert_eq!(site.calls(5), original);
+    assert_eq!(site.branch_ids(5), original);
 }
 
 #[test]
@@ -101,12 +101,12 @@ fn an_expelled_device_is_refused_and_its_own_call_draws_nobody() {
 fn a_member_whose_disk_was_lost_is_back_in_a_call_of_two_by_one_regroup() {
     let mut site = site(2, 1);
     gather(&mut site, "0,1");
-    let call = site.calls(0);
+    let branch_id = site.branch_ids(0);
     site.restart("1", "empty").advance(3_000).show_lan("1", 0);
     // It could be a twin, so the two cannot close the call.
     site.join_channel("1", MED, WithCompany).takes_one_regroup(0, 1);
     let successor = site.status(1).unwrap().view.unwrap();
-    assert_eq!([successor.charter.ancestors[0].0], call[..]);
+    assert_eq!([successor.charter.ancestors[0].0], branch_id[..]);
 }
 
 #[test]
@@ -133,7 +133,7 @@ fn somebody_who_hung_up_in_a_frozen_call_is_free_to_open_another() {
     let mut site = site(4, 1);
     gather(&mut site, "0-3");
     site.make("2,3", "power_loss").advance(3_000);
-    site.command(0, |peer, now, call| peer.leave(now, call)).unwrap();
+    site.command(0, |peer, now, branch_id| peer.leave(now, branch_id)).unwrap();
     site.advance(1_000).join_channel("0", MED, Alone).within(5_000, |site| site.all_hear("0,1"));
 }
 
@@ -166,7 +166,7 @@ fn somebody_who_hangs_up_can_come_straight_back() {
     let mut site = site(3, 1);
     gather(&mut site, "0-2");
     for pause in [0, 15, 40, 500] {
-        site.command(2, |peer, now, call| peer.leave(now, call)).unwrap();
+        site.command(2, |peer, now, branch_id| peer.leave(now, branch_id)).unwrap();
         site.advance(pause).join_channel("2", MED, WithCompany).advance(500);
         site.becomes_call_of("0-2", 2_000);
     }
@@ -193,7 +193,7 @@ fn a_merge_leaves_a_revoked_device_neither_audio_nor_a_ticket() {
             assert!(site.advance(200).are_apart(rest, &tablet.to_string()));
         }
         assert!(!site.has_on_disk(tablet, &ticket.0));
-        assert_eq!(site.calls(tablet), []);
+        assert_eq!(site.branch_ids(tablet), []);
         let ended = site.take_events().into_iter().rev().find_map(|event| match event {
             (peer, Event::Ended(ending)) if peer == tablet => Some(ending),
             _ => None,

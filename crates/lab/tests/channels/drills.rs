@@ -59,7 +59,7 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
         site.split(&["0,1,4", "2,3,5"]);
         for (leader, other, half, newcomer) in [(0, 1, "0,1", "4"), (3, 2, "2,3", "5")] {
             site.within(3_000, |site| site.phase(leader) == Some(Phase::CutOff));
-            site.command(leader, |peer, now, call| peer.regroup(now, call)).unwrap();
+            site.command(leader, |peer, now, branch_id| peer.regroup(now, branch_id)).unwrap();
             follow(&mut site, other);
             site.becomes_call_of(half, 3_000).join_channel(newcomer, MED, WithCompany);
             site.becomes_call_of(&format!("{half},{newcomer}"), 3_000);
@@ -77,9 +77,9 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
 fn a_hang_up_takes_back_the_request_to_open_a_call() {
     let mut site = site(2, 1);
     gather(&mut site, "0,1");
-    let frozen = site.advance(4_000).make("1", "kill").advance(3_000).calls(0);
+    let frozen = site.advance(4_000).make("1", "kill").advance(3_000).branch_ids(0);
     site.join_channel("0", MED, muster_node::Opening::Alone);
-    site.command(0, |peer, now, call| peer.leave(now, call)).unwrap();
+    site.command(0, |peer, now, branch_id| peer.leave(now, branch_id)).unwrap();
     site.advance(200).join_channel("0", MED, WithCompany).advance(10_000);
-    assert_eq!(site.calls(0), frozen);
+    assert_eq!(site.branch_ids(0), frozen);
 }

@@ -160,6 +160,10 @@ fn but_not_beside_a_frozen_call_nor_before_the_search_has_ended() {
     let mut site = with_two_guests(1);
     site.split(&["0,2", "1,3,4"]).advance(5_000).join_channel("3", MED, WithCompany);
     for wait in [0, 5_000] {
-        assert!(site.advance(wait).command(3, |peer, now, call| peer.invite(now, call)).is_err());
+        assert!(
+            site.advance(wait)
+                .command(3, |peer, now, branch_id| peer.invite(now, branch_id))
+                .is_err()
+        );
     }
 }

@@ -313,7 +313,7 @@ fn saved_calls_go_on_with_a_member_whose_disk_was_lost() {
     for_seeds(0..4, |seed| {
         let mut site = site(3, seed);
         gather(&mut site, "0-2");
-        let first = site.status(0).unwrap().call;
+        let first = site.status(0).unwrap().branch_id;
         reboot(site.make("0-2", "power_loss").advance(1_000), "0,1");
         site.advance(5_000).restart("2", "empty").show_lan("2", 0);
         site.join_channel("2", MED, WithCompany).becomes_call_of("0-2", SOON);
@@ -356,7 +356,7 @@ fn a_bar_or_a_notice_that_anybody_present_knows_is_kept() {
     follow(&mut site, 0);
     site.within(1_000, |site| !site.status(4).unwrap().polls.is_empty());
     let poll = site.status(4).unwrap().polls[0].id;
-    site.command(4, |peer, now, call| peer.vote(now, call, poll, true)).unwrap();
+    site.command(4, |peer, now, branch_id| peer.vote(now, branch_id, poll, true)).unwrap();
     site.becomes_call_of("0,4", SOON).advance(2_000).join_channel("5,6", MED, WithCompany);
     for _ in 0..80 {
         assert!(site.press("0,4-6").advance(100).are_apart("0,4", "5,6"));
@@ -399,7 +399,7 @@ fn a_cut_off_member_who_holds_a_bar_follows_and_is_heard_once_the_people_have_an
         for _ in 0..200 {
             assert!(!site.press("0").advance(100).hears(3, 0));
         }
-        assert_eq!(site.command(0, |peer, _, call| peer.barred_listeners(call).len()), 1);
+        assert_eq!(site.command(0, |peer, _, branch_id| peer.barred_listeners(branch_id).len()), 1);
         site.vote("4", expels).becomes_call_of(if expels { "0,4" } else { "0,3,4" }, 1_000);
     }
 }
@@ -509,10 +509,10 @@ fn a_newcomer_who_has_regrouped_is_not_heard_in_the_call_that_seats_it_afterward
     for_seeds(0..8, |seed| {
         let mut site = site(3, seed);
         open(&mut site, 0);
-        let first = site.calls(0);
-        site.join_channel("1", MED, WithCompany).within(SOON, |site| site.calls(1) == first);
+        let first = site.branch_ids(0);
+        site.join_channel("1", MED, WithCompany).within(SOON, |site| site.branch_ids(1) == first);
         site.make("0", "pause").advance(SOON);
-        site.command(1, |peer, now, call| peer.regroup(now, call)).unwrap();
+        site.command(1, |peer, now, branch_id| peer.regroup(now, branch_id)).unwrap();
         // The new call is frozen, so no vote takes peer 1 back.
         site.join_channel("2", MED, WithCompany).becomes_call_of("1,2", 2_000).make("2", "kill");
         site.make("0", "resume");

@@ -63,7 +63,7 @@ fn open(site: &mut Incident, person: usize) {
 #[track_caller]
 fn follow(site: &mut Incident, person: usize) {
     site.within(5_000, |site| site.status(person).is_some_and(|it| it.regroup_offer.is_some()));
-    site.command(person, |peer, now, call| peer.regroup(now, call)).unwrap();
+    site.command(person, |peer, now, branch_id| peer.regroup(now, branch_id)).unwrap();
 }
 
 fn refusal(site: &mut Incident, person: usize) -> Option<Refusal> {
@@ -75,7 +75,7 @@ fn refusal(site: &mut Incident, person: usize) -> Option<Refusal> {
 fn expel(site: &mut Incident, voters: &[usize], subject: usize) {
     let device = site.device(subject);
     for &voter in voters {
-        site.command(voter, |peer, now, call| peer.expel(now, call, device)).unwrap();
+        site.command(voter, |peer, now, branch_id| peer.expel(now, branch_id, device)).unwrap();
     }
     site.within(1_000, |site| bars(site, voters[0], subject));
 }

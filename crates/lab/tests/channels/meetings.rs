@@ -42,7 +42,7 @@ fn people_who_each_open_a_call_at_once_end_up_in_one() {
         let mut site = site(6, seed);
         site.join_channel("0-5", MED, Alone);
         for person in 0..6 {
-            site.command(person, |peer, now, call| peer.regroup(now, call)).unwrap();
+            site.command(person, |peer, now, branch_id| peer.regroup(now, branch_id)).unwrap();
         }
         site.becomes_call_of("0-5", 5_000);
     });
@@ -55,7 +55,7 @@ fn nobody_is_left_in_a_call_that_the_rest_only_passed_through() {
         let mut site = site_with(16, seed, "delay_ms = 5, jitter_ms = 20");
         site.join_channel("0-15", MED, Alone);
         for person in 0..16 {
-            site.command(person, |peer, now, call| peer.regroup(now, call)).unwrap();
+            site.command(person, |peer, now, branch_id| peer.regroup(now, branch_id)).unwrap();
         }
         site.within(10_000, |site| site.advance(99).is_call_of("0-15"));
     });
@@ -66,10 +66,10 @@ fn one_person_never_draws_a_team_away() {
     for_seeds(0..6, |seed| {
         let mut site = site(4, seed);
         gather(&mut site, "0-2");
-        let team = site.calls(0);
+        let team = site.branch_ids(0);
         open(site.split(&["0-2", "3"]), 3);
         site.heal().becomes_call_of("0-3", 3_000);
-        assert_eq!(site.calls(3), team);
+        assert_eq!(site.branch_ids(3), team);
     });
 }
 
@@ -78,13 +78,13 @@ fn a_call_opened_beside_a_minority_gives_way_to_the_majority() {
     for_seeds(0..6, |seed| {
         let mut site = site(6, seed);
         gather(&mut site, "0-4");
-        let original = site.calls(0);
+        let original = site.branch_ids(0);
         site.split(&["0-2", "3-5"]).advance(3_000).listen();
         site.join_channel("5", MED, Alone);
         [3, 4].into_iter().for_each(|person| follow(&mut site, person));
         site.becomes_call_of("3-5", 5_000).advance(4_000);
         site.heal().becomes_call_of("0-5", 5_000);
-        assert_eq!(site.calls(5), original);
+        assert_eq!(site.branch_ids(5), original);
         assert!(site.longest_gap("0-2").max(site.longest_gap("3,4")) <= UNNOTICED);
     });
 }
@@ -98,7 +98,9 @@ fn the_bars_of_both_calls_hold_in_the_one() {
         site.advance(2_000).heal().within(5_000, |site| {
             for person in 0..4 {
                 for poll in site.status(person).unwrap().polls {
-                    _ = site.command(person, |peer, now, call| peer.vote(now, call, poll.id, true));
+                    _ = site.command(person, |peer, now, branch_id| {
+                        peer.vote(now, branch_id, poll.id, true)
+                    });
                 }
             }
             site.is_call_of("0-3")
@@ -195,9 +197,9 @@ fn a_ticket_for_the_successor_leaves_no_frozen_call_beside_it() {
         let mut site = site(5, seed);
         gather(&mut site, "0-4");
         site.make("2-4", "kill").advance(3_000);
-        site.command(0, |peer, now, call| peer.regroup(now, call)).unwrap();
+        site.command(0, |peer, now, branch_id| peer.regroup(now, branch_id)).unwrap();
         let ticket = site.advance(3_000).invite(0);
-        site.join("1", &ticket).within(3_000, |site| site.calls(1) == [ticket.call()]);
+        site.join("1", &ticket).within(3_000, |site| site.branch_ids(1) == [ticket.branch_id()]);
         site.becomes_call_of("0,1", 1_000);
     });
 }
@@ -236,9 +238,10 @@ fn two_calls_in_a_line_become_one() {
         }
         site.drop_datagrams(|from, to, _| from.abs_diff(to) > 1);
         site.within(15_000, |site| {
-            let calls = [0, 5]
-                .map(|end| site.status(end).filter(|it| it.phase == Phase::Live).map(|it| it.call));
-            calls[0].is_some() && calls[0] == calls[1]
+            let branch_ids = [0, 5].map(|end| {
+                site.status(end).filter(|it| it.phase == Phase::Live).map(|it| it.branch_id)
+            });
+            branch_ids[0].is_some() && branch_ids[0] == branch_ids[1]
         });
     });
 }

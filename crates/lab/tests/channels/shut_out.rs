@@ -59,7 +59,7 @@ fn a_voter_is_heard_while_its_verdict_is_put_to_the_people_again() {
         gather(&mut site, "0-2");
         site.step("do = 'disk', who = '1', full = true").command(0, Peer::cancel_tickets).unwrap();
         let subject = site.advance(3_000).device(2);
-        site.command(0, |peer, now, call| peer.expel(now, call, subject)).unwrap();
+        site.command(0, |peer, now, branch_id| peer.expel(now, branch_id, subject)).unwrap();
         site.advance(100).vote("1", true).advance(3_000).command(1, Peer::leave).unwrap();
         site.advance(5_000).join_channel("3", MED, WithCompany).advance(3_000);
         assert_eq!(site.members(0), [0, 2, 3]);
@@ -96,7 +96,7 @@ fn nobody_passes_an_alert_to_somebody_whom_only_its_author_shuts_out() {
     gather(site.advance(5_000).join_channel("3", MED, Alone), "2-4");
     site.join_channel("0", MED, WithCompany).advance(3_000);
     let alert = (muster_node::Body::ALERT, 0);
-    site.command(0, |peer, now, call| peer.write_note(now, call, alert, None)).unwrap();
+    site.command(0, |peer, now, branch_id| peer.write_note(now, branch_id, alert, None)).unwrap();
     assert!(site.advance(9_000).members(3).contains(&2));
     let held = [2, 3, 4].map(|it| site.operate(it, |peer, _| peer.board().all().count()));
     assert_eq!(held, [0, 1, 1]);
@@ -120,7 +120,7 @@ fn whoever_is_voted_out_of_a_frozen_call_opens_no_multicast_before_or_after_a_re
         let mut camp = camp(12, seed);
         gather(&mut camp, "0-11");
         let subject = camp.advance(70_000).device(4);
-        camp.command(0, |peer, now, call| peer.expel(now, call, subject)).unwrap();
+        camp.command(0, |peer, now, branch_id| peer.expel(now, branch_id, subject)).unwrap();
         camp.advance(500).vote("5-7", true).advance(2_000).make("5-11", "kill").advance(3_000);
         camp.vote("1-3", true);
         is_deaf_to(camp.advance(2_000).listen(), 4, &[0, 1, 2, 3], 3_000);
@@ -150,7 +150,9 @@ fn a_camp_of_sixty_keeps_time_as_twenty_talkers_draw_keys() {
             for sequence in sequences.by_ref().take(ms / 20) {
                 let frame = Frame { sequence, payload: vec![0; 80] };
                 for talker in talkers {
-                    camp.command(talker, |peer, now, call| _ = peer.speak(now, call, &frame, now));
+                    camp.command(talker, |peer, now, branch_id| {
+                        _ = peer.speak(now, branch_id, &frame, now)
+                    });
                     camp.advance(1);
                 }
             }
@@ -230,13 +232,13 @@ fn no_microphone_follows_a_closing_to_somebody_whom_a_member_has_named_as_barred
         gather(site.advance(5_000).join_channel("3", MED, Alone), "2-5");
         site.join_channel("0", MED, WithCompany).advance(3_000);
         site.split(&["0,4,5", "2", "3"]).becomes_call_of("0,4,5", 5_000);
-        let closed = site.make("0,4,5", "kill").restart("4,5", "intact").calls(3);
+        let closed = site.make("0,4,5", "kill").restart("4,5", "intact").branch_ids(3);
         site.restart("0", "empty").show_lan("0", 0).join_channel("0", MED, WithCompany);
         site.becomes_call_of("0,4,5", 10_000).split(&["0,3-5", "2"]);
         is_deaf_to(site.becomes_call_of("0,3-5", 10_000).heal(), 2, &[3, 4, 5], 10_000);
-        assert!(site.calls(3) != closed && site.members(3) == [0, 2, 3, 4, 5]);
+        assert!(site.branch_ids(3) != closed && site.members(3) == [0, 2, 3, 4, 5]);
         assert!(site.all_hear("0,3-5"));
-        assert_eq!(site.command(3, |peer, _, call| peer.barred_listeners(call).len()), 1);
+        assert_eq!(site.command(3, |peer, _, branch_id| peer.barred_listeners(branch_id).len()), 1);
         assert!(site.press("3").advance(500).hears(2, 3));
     });
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use muster_lab::sim::Incident;
 use muster_node::Opening::{Alone, WithCompany};
-use muster_node::{CallId, Digest, Event, Phase, Random, Trace, View, ViewNumber};
+use muster_node::{BranchId, Digest, Event, Phase, Random, Trace, View, ViewNumber};
 
 use crate::{MED, PROMISED_GAP, for_seeds, site_with};
 
@@ -60,7 +60,7 @@ struct Evening {
     /// Every view that anybody has taken as committed.
     views: BTreeMap<Digest, Arc<View>>,
     /// The newest view that each peer has reported as saved, since its disk was last swapped.
-    saved: BTreeMap<(usize, CallId), ViewNumber>,
+    saved: BTreeMap<(usize, BranchId), ViewNumber>,
 }
 
 impl Evening {
@@ -104,10 +104,10 @@ impl Evening {
             "open" | "open at once" => _ = self.site.join_channel(who, MED, Alone),
             _ => {}
         }
-        for call in self.site.calls(person) {
+        for branch_id in self.site.branch_ids(person) {
             self.site.operate(person, |peer, now| match kind {
-                "leave" => _ = peer.leave(now, call),
-                "regroup" | "open at once" => _ = peer.regroup(now, call),
+                "leave" => _ = peer.leave(now, branch_id),
+                "regroup" | "open at once" => _ = peer.regroup(now, branch_id),
                 _ => {}
             });
         }
@@ -130,8 +130,9 @@ impl Evening {
         };
         let device = self.site.device(outcast);
         for person in 0..outcast {
-            for call in self.site.calls(person) {
-                let asked = self.site.operate(person, |peer, now| peer.expel(now, call, device));
+            for branch_id in self.site.branch_ids(person) {
+                let asked =
+                    self.site.operate(person, |peer, now| peer.expel(now, branch_id, device));
                 self.has_outcast |= asked.is_ok();
             }
         }
@@ -142,7 +143,10 @@ impl Evening {
         for person in 0..people {
             self.site.operate(person, |peer, now| {
                 for status in peer.status(now) {
-                    status.polls.iter().for_each(|it| _ = peer.vote(now, status.call, it.id, true));
+                    status
+                        .polls
+                        .iter()
+                        .for_each(|it| _ = peer.vote(now, status.branch_id, it.id, true));
                 }
             });
         }
@@ -187,7 +191,7 @@ impl Evening {
                 self.site.operate(person, |peer, now| {
                     let offered =
                         peer.status(now).into_iter().filter(|it| it.regroup_offer.is_some());
-                    offered.for_each(|it| _ = peer.regroup(now, it.call));
+                    offered.for_each(|it| _ = peer.regroup(now, it.branch_id));
                 });
             }
             if together(self.site.advance(100)) && together(self.site.advance(1_000)) {
@@ -198,7 +202,7 @@ impl Evening {
         for person in 0..self.alive.len() {
             for it in self.site.operate(person, |peer, now| peer.status(now)) {
                 let view = it.view.map(|view| (view.number, view.seats.len()));
-                println!("{person}: {:?} {:?} {:?} {view:?}", it.call, it.phase, it.refusal);
+                println!("{person}: {:?} {:?} {:?} {view:?}", it.branch_id, it.phase, it.refusal);
             }
         }
         panic!("no one call within 15 s");
@@ -218,7 +222,7 @@ impl Evening {
                 }
                 Trace::Secret(view, _) => assert!(view.seat(&device).is_some(), "a stolen key"),
                 Trace::Restored(view) => {
-                    let saved = self.saved.get(&(person, view.call()));
+                    let saved = self.saved.get(&(person, view.branch_id()));
                     assert!(Some(&view.number) >= saved, "peer {person} fell back a view");
                 }
                 _ => {}
@@ -226,7 +230,7 @@ impl Evening {
         }
         for (person, event) in self.site.take_events() {
             if let Event::View(view) = event {
-                self.saved.insert((person, view.call()), view.number);
+                self.saved.insert((person, view.branch_id()), view.number);
             }
         }
     }

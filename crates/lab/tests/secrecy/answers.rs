@@ -240,7 +240,7 @@ fn whoever_was_expelled_before_a_blackout_is_told_on_its_return() {
     move_to_expel(call.split(&["0-3", "4"]).becomes_call_of("0-3", 5_000), 0, 4);
     call.vote("1,2", true).advance(2_000).restart("0-3", "intact").advance(500);
     call.becomes_call_of("0-3", 5_000).advance(5_000).heal().advance(30_000);
-    assert!(call.calls(4).is_empty(), "it is not told");
+    assert!(call.branch_ids(4).is_empty(), "it is not told");
 }
 
 /// A full disk holds the expulsion up, and a newcomer's no would undo it.

@@ -10,7 +10,7 @@ mod sweep;
 mod tickets;
 
 use muster_lab::sim::Incident;
-use muster_node::{Body, Origin};
+use muster_node::{Body, CallId};
 
 /// A call of peers `0..members` that is run by hand, among so many `peers`.
 fn call_of(members: usize, peers: usize) -> Incident {
@@ -43,9 +43,9 @@ fn revoke(call: &mut Incident, holder: usize, lost: usize) {
 }
 
 /// How many notes of others `peer` holds.
-fn notes(call: &mut Incident, peer: usize, origin: Origin) -> usize {
+fn notes(call: &mut Incident, peer: usize, call_id: CallId) -> usize {
     call.operate(peer, |peer, _| {
-        peer.board().notes(origin).filter(|it| it.note.author != peer.device()).count()
+        peer.board().notes(call_id).filter(|it| it.note.author != peer.device()).count()
     })
 }
 

@@ -87,7 +87,7 @@ fn a_warning_outlasts_the_restart_and_the_hang_up_of_every_guest() {
     warn_and_go(&mut call);
     let before = overheard(&mut call, 2..4);
     call.make("2,3", "power_loss").restart("2,3", "intact").advance(500);
-    call.within(10_000, |it| it.all_hear("2,3") && it.calls(LOST).is_empty());
+    call.within(10_000, |it| it.all_hear("2,3") && it.branch_ids(LOST).is_empty());
     assert_eq!(overheard(call.advance(3_000), 2..4), before);
 
     let mut call = with_guests(4, 4);

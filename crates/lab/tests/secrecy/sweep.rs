@@ -93,12 +93,13 @@ impl Shift {
     /// Those who sit in a call with the holder and the revoked device, and do not know of the notice.
     fn untold(&mut self) -> Vec<usize> {
         let Self { call, holder, lost, told, .. } = self;
-        let (members, own) = (call.members(*holder), call.calls(*holder));
+        let (members, own) = (call.members(*holder), call.branch_ids(*holder));
         let untold = members.iter().copied().filter(|it| it != lost && told[*it].is_none());
         // A frozen list, and a scout's silent seat, name people who have restarted or are elsewhere.
         let is_there = |person: &usize| {
             let is_seated = call.status(*person).is_some_and(|it| {
-                own.first() == Some(&it.call) && matches!(it.phase, Phase::Live | Phase::CutOff)
+                own.first() == Some(&it.branch_id)
+                    && matches!(it.phase, Phase::Live | Phase::CutOff)
             });
             is_seated || call.hears(*person, *holder) && call.hears(*holder, *person)
         };
@@ -107,7 +108,7 @@ impl Shift {
 
     /// The notice cancels the first ticket.
     fn renew_ticket(&mut self) {
-        let id = self.call.calls(self.holder).pop();
+        let id = self.call.branch_ids(self.holder).pop();
         let fresh = self.call.operate(self.holder, |peer, now| peer.invite(now, id?).ok());
         self.ticket = fresh.unwrap_or(self.ticket.clone());
     }
@@ -128,7 +129,7 @@ impl Shift {
 
     fn befall(&mut self, person: usize, kind: usize) {
         let who = &person.to_string();
-        match (kind, self.call.calls(person).pop()) {
+        match (kind, self.call.branch_ids(person).pop()) {
             (3, _) => _ = self.call.make(who, "power_loss").restart(who, "intact"),
             (4, Some(id)) if self.dice.below(2) == 0 => {
                 self.call.operate(person, |peer, now| _ = peer.leave(now, id))
@@ -155,9 +156,9 @@ impl Shift {
             let lost = self.lost;
             (0..self.told.len()).filter(|it| *it != lost).for_each(|person| self.check(person));
         }
-        let origin = self.ticket.call().origin();
+        let call_id = self.ticket.branch_id().call_id();
         let has_read = |peer: &mut Peer, _| {
-            peer.board().notes(origin).any(|it| it.note.body == Body::Text(SECRET.into()))
+            peer.board().notes(call_id).any(|it| it.note.body == Body::Text(SECRET.into()))
         };
         assert!(!self.call.operate(self.lost, has_read), "the revoked device has read a text");
     }
@@ -170,7 +171,7 @@ impl Shift {
             *last = if *known_for <= IN_FLIGHT { played.max(*last) } else { *last };
             assert!(played <= *last, "the revoked device hears {person}, after {known_for} ms");
         } else if call
-            .calls(person)
+            .branch_ids(person)
             .into_iter()
             .any(|id| call.operate(person, |peer, _| !peer.revoked_listeners(id).is_empty()))
         {

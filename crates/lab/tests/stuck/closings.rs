@@ -28,7 +28,7 @@ fn a_hang_up_on_an_old_tablet_does_not_unseat_the_spare() {
     call.advance(500).make("3", "kill").join("4", &ticket).advance(3_000).heal();
     let view = call.view_number(0);
     call.listen().restart("3", "intact").advance(10_000);
-    assert_eq!((call.view_number(0), call.calls(3)), (view, Vec::new()));
+    assert_eq!((call.view_number(0), call.branch_ids(3)), (view, Vec::new()));
     assert!(call.gap(4, 0) <= 500 && call.gap(0, 4) <= 500);
 }
 
@@ -46,7 +46,7 @@ fn learns_of_its_expulsion(seed: u64, before: usize, after: usize) -> bool {
     black_out(call.advance(1_000), after);
     let events = call.advance(20_000).heal().advance(5_000).take_events();
     let is_told = |it: &(_, Event)| it.0 == away && matches!(it.1, Event::Ended(Ending::Expelled));
-    events.iter().any(is_told) && call.calls(away).is_empty()
+    events.iter().any(is_told) && call.branch_ids(away).is_empty()
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn one_who_hangs_up_in_a_frozen_call_and_gives_an_old_ticket_can_regroup() {
     let (mut call, old) = closed_pair(1);
     call.make("1", "kill").advance(3_000).command(0, Peer::leave).unwrap();
     call.advance(1_000).join("0", &old).advance(5_000);
-    let mut shown = call.calls(0).into_iter();
+    let mut shown = call.branch_ids(0).into_iter();
     let regroups = |id| call.operate(0, |peer, now| peer.regroup(now, id)).is_ok();
     assert!(shown.any(regroups), "the Regroup is refused");
 }
@@ -152,8 +152,8 @@ fn a_leader_who_has_signed_as_having_left_and_asks_again_founds_no_call_that_nee
     for_seeds(0..6, |seed| {
         let (mut call, ticket) = crate::disks::call_of(2, seed);
         call.make("0,1", "kill").restart("0", "intact").command(0, Peer::leave).unwrap();
-        let closed = call.make("1", "snapshot").restart("1", "intact").calls(1);
-        call.within(3_000, |call| call.calls(1) != closed);
+        let closed = call.make("1", "snapshot").restart("1", "intact").branch_ids(1);
+        call.within(3_000, |call| call.branch_ids(1) != closed);
         call.drop_datagrams(|_, _, _| true).restart("0", "intact").restart("1", "old");
         call.advance(100).join("0", &ticket);
         call.advance(3_000).drop_nothing().becomes_call_of("0,1", 5_000);
@@ -181,8 +181,8 @@ fn nor_do_many_such_members_keep_the_one_who_can_found_it_waiting() {
             call.join("10,11", &ticket).becomes_call_of("0-11", 2_000).advance(1_000).invite(11);
         call.make("0-11", "kill").restart("1-11", "intact");
         (1..10).for_each(|person| call.command(person, Peer::leave).unwrap());
-        let closed = call.restart("0", "intact").calls(0);
-        call.within(10_000, |call| call.calls(0) != closed);
+        let closed = call.restart("0", "intact").branch_ids(0);
+        call.within(10_000, |call| call.branch_ids(0) != closed);
         call.drop_datagrams(|_, _, _| true).restart("1-11", "intact").restart("0", "empty");
         call.advance(100).join("0-9", &ticket);
         call.advance(3_000).drop_nothing().becomes_call_of("0-11", 8_000);

@@ -26,9 +26,9 @@ fn a_call_goes_on_though_a_signer_dies_before_it_has_saved_the_successor() {
     for_seeds(0..24, |seed| {
         let (mut call, _) = call_of(2, seed);
         let (dies, restarts) = [(0, "1"), (1, "0")][seed as usize % 2];
-        let (closed, who) = (call.calls(dies), dies.to_string());
+        let (closed, who) = (call.branch_ids(dies), dies.to_string());
         set_disk(&mut call, &who, "sync_ms = 10").restart(restarts, "intact");
-        call.within(5_000, |call| call.calls(dies) != closed);
+        call.within(5_000, |call| call.branch_ids(dies) != closed);
         call.advance(seed / 2 * 4).make(&who, "power_loss").advance(500);
         call.restart(&who, "intact").becomes_call_of("0,1", 10_000);
     });

@@ -56,7 +56,7 @@ fn a_member_whose_disk_hangs_moves_with_its_call() {
 fn one_whose_guide_is_expelled_on_arrival_is_offered_the_winner() {
     for_seeds(0..4, |seed| {
         let mut call = three_beside_four(seed);
-        call.split(&["1,2", "3-6"]).within(10_000, |call| call.calls(0) == call.calls(3));
+        call.split(&["1,2", "3-6"]).within(10_000, |call| call.branch_ids(0) == call.branch_ids(3));
         expel(&mut call, 3..7, 0);
         call.advance(200).heal().talk_by_regrouping("1-6", 10_000);
     });
@@ -76,7 +76,7 @@ fn one_who_hangs_up_in_a_frozen_call_and_asks_again_can_regroup_at_once() {
 fn a_call_in_which_nobody_is_left_who_voted_to_move_soon_stays() {
     for_seeds(0..4, |seed| {
         let mut call = three_beside_four(seed);
-        call.split(&["1,2", "3-6"]).within(10_000, |call| call.calls(0) == call.calls(3));
+        call.split(&["1,2", "3-6"]).within(10_000, |call| call.branch_ids(0) == call.branch_ids(3));
         let ticket = call
             .split(&["0-2,7,8", "3-6"])
             .advance(1_000)
@@ -96,7 +96,7 @@ fn a_call_in_which_nobody_is_left_who_voted_to_move_soon_stays() {
 fn a_call_soon_stays_if_its_guide_is_lost_or_is_cut_off_from_the_winner() {
     for_seeds(0..8, |seed| {
         let mut call = three_beside_four(seed);
-        call.split(&["1,2", "3-6"]).within(10_000, |call| call.calls(0) == call.calls(3));
+        call.split(&["1,2", "3-6"]).within(10_000, |call| call.branch_ids(0) == call.branch_ids(3));
         let heading = |call: &mut Incident| call.status(1).unwrap().view.unwrap().course.heading;
         call.split(&["0-2", "3-6"]).within(500, |call| heading(call).is_some());
         if seed % 2 == 0 {
@@ -117,9 +117,9 @@ fn a_frozen_successor_is_offered_a_sibling_that_knocks_from_a_new_address() {
             .becomes_call_of("0,1", 3_000);
         call.advance(16_000).split(&["0", "1"]).make("1", "move").restart("1", "old");
         call.advance(3_000).command(1, Peer::regroup).unwrap();
-        call.show_lan("0,1", 0)
-            .heal()
-            .within(3_000, |call| call.status(0).unwrap().regroup_offer == call.calls(1).pop());
+        call.show_lan("0,1", 0).heal().within(3_000, |call| {
+            call.status(0).unwrap().regroup_offer == call.branch_ids(1).pop()
+        });
     });
 }
 
@@ -184,9 +184,9 @@ fn a_newcomer_who_is_led_to_a_rival_does_not_freeze_the_founder_whom_it_asked_fi
             Opening::Alone,
         );
         call.within(3_000, |call| call.members(0) == [0]);
-        let first = call.calls(0);
+        let first = call.branch_ids(0);
         call.join_channel("1", "MED", Opening::WithCompany)
-            .within(2_000, |it| it.calls(1) == first);
+            .within(2_000, |it| it.branch_ids(1) == first);
         call.advance(12 + seed % 8 * 2).make("0", "pause").join_channel("2", "MED", Opening::Alone);
         call.becomes_call_of("1,2", 5_000).make("0", "resume").advance(500);
         call.becomes_call_of("0-2", 9_000);

@@ -30,8 +30,8 @@ fn a_full_disk_has_its_seat_again_if_the_third_never_comes() {
         let mut call = Incident::by_hand_with(3, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
         let ticket = call.start(0, false);
         set_disk(&mut call, "1", "full = true").join("1", &ticket).becomes_call_of("0,1", 3_000);
-        let closed = call.advance(1_000).listen().calls(0);
-        call.join("2", &ticket).within(5_000, |call| call.calls(0) != closed);
+        let closed = call.advance(1_000).listen().branch_ids(0);
+        call.join("2", &ticket).within(5_000, |call| call.branch_ids(0) != closed);
         call.make("2", "kill").advance(20_000);
         assert!(call.is_call_of("0,1") && call.longest_gap("0,1") <= 500);
     });

@@ -11,8 +11,8 @@ const STUCK: &str = "Calls stay stuck or apart";
 fn a_signer_who_misses_the_end_of_a_closing_and_hangs_up_freezes_nobody() {
     muster_known::issue(STUCK, "the call is frozen", || {
         let (mut call, _) = call_of(2, 1);
-        let closed = call.make("0,1", "kill").restart("0,1", "intact").calls(0);
-        call.within(3_000, |call| call.calls(0) != closed);
+        let closed = call.make("0,1", "kill").restart("0,1", "intact").branch_ids(0);
+        call.within(3_000, |call| call.branch_ids(0) != closed);
         call.make("1", "kill").split(&["0", "1"]).advance(1_000).restart("1", "intact");
         call.command(1, Peer::leave).unwrap();
         assert_eq!(call.advance(500).heal().advance(10_000).members(0), [0], "the call is frozen");

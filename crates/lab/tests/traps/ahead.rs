@@ -50,9 +50,10 @@ fn a_blackout_between_votes_ahead_ends_in_one_call() {
         let mut call = three_ask();
         call.advance(millis).make("0-22", "power_loss").advance(500).restart("0-22", "intact");
         call.advance(3_000);
-        let mut calls = Vec::from_iter((0..20).map(|peer| call.status(peer).unwrap().call));
-        calls.dedup();
-        assert!(calls.len() == 1 && call.members(0).len() >= 20, "{millis} ms");
+        let mut branch_ids =
+            Vec::from_iter((0..20).map(|peer| call.status(peer).unwrap().branch_id));
+        branch_ids.dedup();
+        assert!(branch_ids.len() == 1 && call.members(0).len() >= 20, "{millis} ms");
         call.finish();
     }
 }

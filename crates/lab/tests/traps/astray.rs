@@ -10,7 +10,7 @@ fn closed_once() -> (Incident, Ticket) {
     let mut call = call_by_hand(3);
     let old = call.invite(0);
     call.restart("0-2", "intact").advance(500).becomes_call_of("0-2", 2_000).advance(4_000);
-    assert_ne!(call.calls(0), [old.call()]);
+    assert_ne!(call.branch_ids(0), [old.branch_id()]);
     (call, old)
 }
 
@@ -48,7 +48,7 @@ fn one_who_was_led_to_a_frozen_branch_still_finds_that_of_its_ticket() {
     _ = call.command(3, Peer::regroup);
     call.becomes_call_of("3,4", 2_000).advance(4_000);
     call.restart("3", "empty").advance(2_000).join("3", &ticket).advance(3_000);
-    assert_eq!(call.calls(3), call.calls(4), "the successor misses it");
+    assert_eq!(call.branch_ids(3), call.branch_ids(4), "the successor misses it");
     call.heal().within(5_000, |call| call.advance(200).press("3").is_call_of("0-3"));
 }
 

@@ -55,7 +55,7 @@ fn tickets_through(call: &mut Incident, restarts: &[&str]) -> Vec<Ticket> {
         call.restart(who, "intact").advance(500).becomes_call_of("0,1", 3_000);
         tickets.push(call.advance(500).invite(0));
     }
-    assert!(tickets.windows(2).all(|pair| pair[0].call() != pair[1].call()));
+    assert!(tickets.windows(2).all(|pair| pair[0].branch_id() != pair[1].branch_id()));
     tickets
 }
 

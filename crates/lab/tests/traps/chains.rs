@@ -20,7 +20,7 @@ fn long_apart(stayers: usize, turnovers: usize) -> (Incident, Vec<usize>) {
     for _ in 0..turnovers {
         let senior = members[stayers];
         call.command(senior, |peer, now, id| peer.leave(now, id)).unwrap();
-        call.within(2_000, |call| call.calls(senior).is_empty());
+        call.within(2_000, |call| call.branch_ids(senior).is_empty());
         let ticket = call.invite(members[stayers + 1]);
         call.join(&senior.to_string(), &ticket).within(2_000, |call| call.view_number(senior) > 0);
         members[stayers..].rotate_left(1);
@@ -200,7 +200,7 @@ fn the_last_keepers_hand_on_the_chain_though_they_all_hang_up_at_once() {
         call.command(keeper, |peer, now, id| peer.leave(now, id)).unwrap();
     }
     call.within(500, |call| call.members(4) == [4, 5, 6, 7]);
-    call.within(5_000, |call| (0..3).all(|keeper| call.calls(keeper).is_empty()));
+    call.within(5_000, |call| (0..3).all(|keeper| call.branch_ids(keeper).is_empty()));
     call.heal().becomes_call_of("3-7", 3_000);
 }
 

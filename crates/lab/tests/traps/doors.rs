@@ -150,7 +150,7 @@ fn a_peer_in_two_calls_keeps_them_apart_and_returns_to_both() {
     move_to_expel(&mut call, 0, 2);
     call.vote("1", true).becomes_call_of("0,1", 1_000);
     assert!(call.are_apart("0,1", "2-4") && call.longest_gap("2-4") <= UNNOTICED);
-    assert_eq!(call.calls(2), [south.call()]);
+    assert_eq!(call.branch_ids(2), [south.branch_id()]);
 }
 
 #[test]

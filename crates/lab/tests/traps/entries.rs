@@ -77,7 +77,7 @@ fn a_camp_whose_shared_download_is_lost_fetches_for_itself() {
 /// Has peer 7 hang up, and waits until it has forgotten the call.
 fn seven_has_left(call: &mut Incident) {
     call.command(7, |peer, now, id| peer.leave(now, id)).unwrap();
-    call.within(2_000, |call| call.calls(7).is_empty());
+    call.within(2_000, |call| call.branch_ids(7).is_empty());
 }
 
 #[test]

@@ -67,7 +67,7 @@ fn a_bar_is_kept_though_it_comes_with_the_view_that_ends_the_call() {
     call.vote("1-3", true).within(500, |call| bars(call, 0, 6));
     call.command(5, |peer, now, id| peer.leave(now, id)).unwrap();
     call.within(500, |call| call.members(0) == [0, 1, 2, 3, 4]);
-    call.drop_nothing().within(5_000, |call| call.calls(5).is_empty());
+    call.drop_nothing().within(5_000, |call| call.branch_ids(5).is_empty());
     let barred = call.advance(500).device(6);
     assert!(call.has_on_disk(5, &barred.0));
 }
@@ -136,12 +136,12 @@ fn a_thief_who_answers_for_a_closed_call_takes_nobody_s_regroup_away() {
     let mut call = Incident::with_settings(3, TAPED);
     call.make("2", "snapshot").make("2", "leave").advance(1_000);
     call.restart("1", "intact").advance(20_000).make("2", "steal").advance(1_000);
-    let (frozen, ticket) = (call.calls(0), call.invite(0));
+    let (frozen, ticket) = (call.branch_ids(0), call.invite(0));
     call.make("1", "kill").advance(200).command(0, |peer, now, id| peer.leave(now, id)).unwrap();
     call.advance(3_000).join("0", &ticket).take_events();
     let events = call.advance(850).take_events();
     assert!(!events.iter().any(|it| matches!(it, (0, Event::Moved { .. }))));
-    assert_eq!(call.calls(0), frozen);
+    assert_eq!(call.branch_ids(0), frozen);
 }
 
 /// Peer 2 has been in a regroup, has hung up, and is now cut off in the original, which still lists peer 3.
@@ -151,7 +151,7 @@ fn a_thief_cannot_offer_a_branch_that_its_follower_has_hung_up() {
         let mut call = Incident::with_settings(7, TAPED);
         call.split(&["0,1,5,6", "2-4"]).advance(4_000).make("2", "regroup");
         call.becomes_call_of("2-4", 3_000).advance(4_000).make("3", "snapshot");
-        let left = call.expose_to_thieves(2).status(2).unwrap().call;
+        let left = call.expose_to_thieves(2).status(2).unwrap().branch_id;
         call.make("3", "kill").advance(4_000).make("2", "leave").advance(4_000).make("4", "kill");
         restarts.then(|| call.restart("2", "intact"));
         call.heal().make("2", "join").becomes_call_of("0-2,5,6", 5_000).make("3", "steal");

@@ -23,9 +23,9 @@ fn talks_on_unsaved(call: &mut Incident, all: &str) {
     };
     assert!(!reports(call) && call.status(1).unwrap().saved_view().is_none());
     call.step("do = 'disk', who = '1', full = false").within(2_000, reports);
-    let own = call.advance(1_000).calls(1);
+    let own = call.advance(1_000).branch_ids(1);
     call.restart("1", "intact");
-    assert_eq!(call.advance(100).calls(1), own);
+    assert_eq!(call.advance(100).branch_ids(1), own);
     call.becomes_call_of(all, 5_000);
 }
 
@@ -100,8 +100,8 @@ fn it_comes_back_from_a_crash_though_it_could_save_neither_of_two_successors() {
 fn it_does_not_come_back_to_an_earlier_call_once_it_has_hung_up() {
     let mut call = call_by_hand(3);
     fill(&mut call).restart("0,2", "intact").advance(20_000).command(1, Peer::leave).unwrap();
-    call.within(3_000, |call| call.calls(1).is_empty());
-    assert_eq!(call.advance(1_000).restart("1", "intact").advance(100).calls(1), []);
+    call.within(3_000, |call| call.branch_ids(1).is_empty());
+    assert_eq!(call.advance(1_000).restart("1", "intact").advance(100).branch_ids(1), []);
 }
 
 #[test]
@@ -129,12 +129,12 @@ fn it_makes_no_quorum_for_a_move_that_nobody_has_asked_for() {
     let moves = |after_ms: &u64| {
         let mut call = call_by_hand(5);
         regroup(call.split(&["0,1", "2-4"]).advance(3_000), &[0, 1]);
-        let own = call.becomes_call_of("0,1", 3_000).advance(16_000).calls(1);
+        let own = call.becomes_call_of("0,1", 3_000).advance(16_000).branch_ids(1);
         // It finds its disk full only when it tries to save its partner's new seat.
         call.step("do = 'disk', who = '1', full = true").make("0", "kill").heal();
         call.advance(*after_ms).restart("0", "intact").take_traces();
         (0..3_000).any(|_| {
-            let was_full = call.status(1).is_some_and(|it| it.call == own[0] && !it.writable);
+            let was_full = call.status(1).is_some_and(|it| it.branch_id == own[0] && !it.writable);
             let traces = call.advance(1).take_traces();
             was_full && traces.iter().any(|it| matches!(it, (1, Trace::Scouts(_))))
         })
@@ -150,7 +150,7 @@ fn the_regrouper_whom_it_has_frozen_is_told_and_a_second_regroup_will_do() {
     call.advance(3_000);
     assert_eq!([0, 1].map(|it| call.phase(it)), [Some(Phase::CutOff); 2]);
     regroup(call.restart("2,3", "intact").advance(4_000), &[2, 3]);
-    let theirs = call.advance(3_000).calls(2)[0];
+    let theirs = call.advance(3_000).branch_ids(2)[0];
     assert_eq!([0, 1].map(|it| call.status(it).unwrap().regroup_offer), [Some(theirs); 2]);
     assert!(call.advance(10_000).is_call_of("0,1") && call.is_call_of("2,3"));
     regroup(&mut call, &[0, 1]);

@@ -217,9 +217,8 @@ fn frames_that_wait_for_a_key_are_not_multicast_to_somebody_who_is_barred_meanwh
         unreached(from, to) || keyless(from, to, it) || unlent(from, to, it)
     });
     call.within(200, |call| !call.command(SPEAKER, |it, _, id| it.barred_listeners(id)).is_empty());
-    let own = call.calls(SPEAKER)[0];
-    let is_key =
-        |it: &(usize, Trace)| matches!(it, (SPEAKER, Trace::Secret(view, _)) if view.call() == own);
+    let own = call.branch_ids(SPEAKER)[0];
+    let is_key = |it: &(usize, Trace)| matches!(it, (SPEAKER, Trace::Secret(view, _)) if view.branch_id() == own);
     assert!(!call.take_traces().iter().any(is_key), "the key came too soon");
     let sealed = call.last_sealed(SPEAKER);
     call.drop_datagrams(move |from, to, _| apart(from, to));

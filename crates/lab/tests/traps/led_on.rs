@@ -46,24 +46,24 @@ fn word_that_comes_as_a_leave_is_taken_back_leads_nobody_from_their_seat() {
     let just_before = (0..5_000).find(is_back).unwrap();
 
     let (mut call, held) = asks_again();
-    let frozen = call.calls(3);
+    let frozen = call.branch_ids(3);
     call.advance(just_before).drop_nothing();
     held.take().iter().rev().for_each(|bytes| _ = call.inject(2, 3, bytes));
     call.advance(1_000);
-    assert_eq!(call.calls(3), frozen);
+    assert_eq!(call.branch_ids(3), frozen);
     assert!(call.status(3).unwrap().regroup_offer.is_some());
 }
 
 /// Peers 5 to 8 have voted to go back to the original, which died when only peer 5 had got there.
 fn voted_to_go_to_the_dead() -> Incident {
     let mut call = call_by_hand(9);
-    let original = call.calls(0);
+    let original = call.branch_ids(0);
     call.split(&["0-4", "5-8"]).advance(3_000);
     for person in [6, 5, 7, 8] {
         call.advance(200).command(person, |peer, now, id| peer.regroup(now, id)).unwrap();
     }
     call.becomes_call_of("5-8", 1_000).advance(4_000).split(&["0-4", "6-8"]);
-    call.within(3_000, |call| call.calls(5) == original);
+    call.within(3_000, |call| call.branch_ids(5) == original);
     call.make("0-5", "kill").advance(100);
     call
 }
@@ -75,5 +75,5 @@ fn a_guide_who_has_come_back_and_regroups_takes_nobody_along_by_the_old_vote() {
     call.restart("5", "empty").join("5", &ticket).becomes_call_of("5-8", 2_000);
     call.make("7,8", "kill");
     call.within(3_000, |call| call.command(5, |peer, now, id| peer.regroup(now, id)).is_ok());
-    assert_eq!(call.advance(3_000).calls(6), [ticket.call()]);
+    assert_eq!(call.advance(3_000).branch_ids(6), [ticket.branch_id()]);
 }

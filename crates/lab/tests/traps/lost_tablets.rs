@@ -119,7 +119,7 @@ fn a_device_that_is_revoked_while_it_is_away_cannot_return() {
     give(&mut call, 1, [notice_about(3)]);
     call.within(1_000, |call| bars(call, 0, 3));
     call.restart("3", "intact").advance(2_000);
-    assert!(call.is_call_of("0-2") && call.are_apart("0-2", "3") && call.calls(3).is_empty());
+    assert!(call.is_call_of("0-2") && call.are_apart("0-2", "3") && call.branch_ids(3).is_empty());
 }
 
 #[test]

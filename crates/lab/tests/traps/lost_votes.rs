@@ -42,9 +42,9 @@ fn whoever_said_yes_too_late_and_restarted_is_heard_once_the_people_have_said_no
 
 /// Has peer 2 regroup once the others but peer 4 are dead, and says whether that bars peer 4.
 fn regroup_bars_the_subject(call: &mut Incident) -> bool {
-    let frozen = call.make("0,1,3", "kill").advance(4_000).calls(2);
+    let frozen = call.make("0,1,3", "kill").advance(4_000).branch_ids(2);
     call.command(2, Peer::regroup).unwrap();
-    call.within(3_000, |call| call.calls(2) != frozen && call.view_number(2) > 0);
+    call.within(3_000, |call| call.branch_ids(2) != frozen && call.view_number(2) > 0);
     bars(call, 2, 4)
 }
 

@@ -101,7 +101,7 @@ fn whoever_has_moved_to_a_call_with_a_bar_seals_nothing_under_a_key_of_the_barre
     call.becomes_call_of("5-8", 2_000).advance(1_000).make("7", "pause").heal();
     call.within(5_000, |call| bars(call, 5, 8) && call.hears(0, 5));
 
-    let own = call.advance(200).status(5).unwrap().call;
+    let own = call.advance(200).status(5).unwrap().branch_id;
     for _ in 0..40 {
         assert_eq!(call.advance(50).speaks_under_view_keys(5), [own]);
         assert!(!call.hears(8, 5));
@@ -152,7 +152,7 @@ fn a_successor_is_told_of_a_relative_of_strangers_and_merges_by_one_ticket() {
         let ticket = call.split(&sides).invite(host);
         call.join("0", &ticket).becomes_call_of(sides[0], 2_000).advance(1_000);
         call.command(leaver, |peer, now, id| peer.leave(now, id)).unwrap();
-        call.within(2_000, |call| call.calls(leaver).is_empty());
+        call.within(2_000, |call| call.branch_ids(leaver).is_empty());
     }
     [0, 1].into_iter().for_each(|member| churn_views(&mut call, member, 1));
     let is_told = |it: &(_, Event)| matches!(it, (1, Event::Refused(Refusal::Apart)));
@@ -203,7 +203,7 @@ fn hand_over_to_strangers(away: &[usize], regroups: bool) -> Incident {
     call.join("5,6", &ticket).becomes_call_of("0,1,5,6", 2_000).advance(1_000);
     for leaver in [0, 1] {
         call.command(leaver, |peer, now, id| peer.leave(now, id)).unwrap();
-        call.within(3_000, |call| call.calls(leaver).is_empty());
+        call.within(3_000, |call| call.branch_ids(leaver).is_empty());
     }
     call.advance(17_000);
     call
@@ -237,7 +237,7 @@ fn a_ticket_for_an_unknown_relative_leaves_one_call_which_a_restart_keeps() {
         let mut call = hand_over_to_strangers(away, true);
         let ticket = call.heal().invite(5);
         call.join("2", &ticket).advance(2_000);
-        assert_eq!(call.calls(2), [ticket.call()]);
+        assert_eq!(call.branch_ids(2), [ticket.branch_id()]);
         call.becomes_call_of(all, 1_000).restart("2", "intact").advance(8_000);
         assert!(call.is_call_of(all));
     }
@@ -279,7 +279,7 @@ fn whoever_was_told_to_get_a_ticket_gets_in_with_one_whose_issuer_has_hung_up() 
     call.command(5, |peer, now, id| peer.leave(now, id)).unwrap();
     call.advance(2_000).heal().within(10_000, |call| is_told_apart(call, 2));
     call.join("2", &ticket).becomes_call_of("2,6", 3_000);
-    assert_eq!(call.advance(1_000).calls(2), [ticket.call()]);
+    assert_eq!(call.advance(1_000).branch_ids(2), [ticket.branch_id()]);
 }
 
 #[test]

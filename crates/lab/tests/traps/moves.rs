@@ -26,7 +26,7 @@ fn whoever_has_voted_to_expel_a_member_is_not_heard_by_it_in_anothers_successor(
     call.within(10_000, |call| call.status(1).unwrap().regroup_offer.is_some());
     call.command(1, |peer, now, id| peer.regroup(now, id)).unwrap();
     assert!((0..100).all(|_| !call.advance(50).hears(4, 1)));
-    assert_eq!(call.calls(1), call.calls(2));
+    assert_eq!(call.branch_ids(1), call.branch_ids(2));
 }
 
 /// Peer 6 stays behind, so the old call is kept. Peer 5's audio from it is held back during its move.

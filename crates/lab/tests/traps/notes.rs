@@ -19,7 +19,7 @@ const WIFI: &str = "network = { delay_ms = 25, jitter_ms = 10, loss_percent = 1 
     radio = [{ name = 'camp', members = '0-29', multicast_kbit = 6000, multicast_loss_percent = 5 }]";
 
 fn held<T>(call: &mut Incident, peer: usize, read: impl Fn(&Held) -> Option<T>) -> Vec<T> {
-    call.command(peer, |peer, _, id| peer.board().notes(id.origin()).filter_map(read).collect())
+    call.command(peer, |peer, _, id| peer.board().notes(id.call_id()).filter_map(read).collect())
 }
 
 fn alerts(call: &mut Incident, peer: usize) -> usize {

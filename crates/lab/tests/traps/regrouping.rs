@@ -5,12 +5,12 @@ use std::rc::Rc;
 
 use muster_lab::report::Promise;
 use muster_lab::sim::Incident;
-use muster_node::{CallId, CommandError, Event, Phase, Refusal};
+use muster_node::{BranchId, CommandError, Event, Phase, Refusal};
 
 use crate::{PROMISED_GAP, UNNOTICED, bars, call_by_hand, churn_views, move_to_expel};
 
 /// These people press regroup, one after the other.
-fn regroup(call: &mut Incident, people: &[usize]) -> CallId {
+fn regroup(call: &mut Incident, people: &[usize]) -> BranchId {
     let mut successors = people.iter().map(|&person| {
         call.advance(100).command(person, |peer, now, id| peer.regroup(now, id)).unwrap()
     });
@@ -30,9 +30,13 @@ fn regrouping_is_refused_while_there_is_a_quorum() {
 #[test]
 fn people_regroup_and_follow_without_a_gap() {
     let mut call = call_by_hand(6);
-    let original = call.calls(3);
+    let original = call.branch_ids(3);
     call.make("0-2", "kill").listen().advance(10_000);
-    assert_eq!((call.calls(3), call.phase(3)), (original, Some(Phase::CutOff)), "no timer does it");
+    assert_eq!(
+        (call.branch_ids(3), call.phase(3)),
+        (original, Some(Phase::CutOff)),
+        "no timer does it"
+    );
 
     let successor = regroup(&mut call, &[3, 4]);
     call.advance(2_000);
@@ -59,20 +63,22 @@ fn an_old_ticket_leads_to_the_successor() {
     call.make("0,1", "kill").advance(2_000);
     let successor = regroup(&mut call, &[2, 3]);
     call.advance(20_000).join("4", &ticket).becomes_call_of("2-4", 1_000);
-    assert_eq!(call.calls(4), [successor]);
+    assert_eq!(call.branch_ids(4), [successor]);
 }
 
 #[test]
 fn a_minority_that_regrouped_with_an_expelled_member_rejoins_without_it() {
     let mut call = call_by_hand(7);
-    let original = call.calls(0);
+    let original = call.branch_ids(0);
     call.split(&["0-3", "4-6"]).advance(3_000);
     move_to_expel(&mut call, 0, 4);
     call.vote("1,2", true).within(500, |call| bars(call, 0, 4));
     regroup(&mut call, &[4, 5, 6]);
     call.becomes_call_of("4-6", 1_000).advance(5_000);
 
-    call.heal().listen().within(4_000, |it| it.calls(5) == original && it.calls(6) == original);
+    call.heal()
+        .listen()
+        .within(4_000, |it| it.branch_ids(5) == original && it.branch_ids(6) == original);
     call.becomes_call_of("0-3,5,6", 1_000);
     for _ in 0..50 {
         assert!(call.advance(200).are_apart("0-3,5,6", "4"));
@@ -174,11 +180,11 @@ fn somebody_who_restarts_can_follow_to_a_successor_that_never_knew_them() {
 #[test]
 fn a_heal_just_after_a_regroup_costs_those_who_stayed_behind_no_gap() {
     let mut call = call_by_hand(5);
-    let original = call.calls(0);
+    let original = call.branch_ids(0);
     call.split(&["0,1", "2,3", "4"]).advance(2_000).listen();
     regroup(&mut call, &[2]);
     call.advance(100).heal().becomes_call_of("0-4", 2_000).advance(5_000);
-    assert_eq!(call.calls(2), original);
+    assert_eq!(call.branch_ids(2), original);
     assert!(call.longest_gap("2,3") <= UNNOTICED, "{} ms", call.longest_gap("2,3"));
 }
 
@@ -196,11 +202,11 @@ fn somebody_who_has_yet_to_follow_goes_on_hearing_for_a_while() {
 #[test]
 fn a_restart_just_after_a_merge_goes_on_in_the_call_that_won() {
     let mut call = call_by_hand(3);
-    let original = call.calls(0);
+    let original = call.branch_ids(0);
     call.split(&["0,1", "2"]).advance(3_000);
     regroup(&mut call, &[2]);
     call.advance(20_000).heal().becomes_call_of("0-2", 2_000).restart("2", "intact");
-    assert_eq!(call.calls(2), original);
+    assert_eq!(call.branch_ids(2), original);
     call.becomes_call_of("0-2", 1_000);
 }
 
@@ -230,7 +236,7 @@ fn somebody_who_hung_up_in_a_frozen_call_and_joins_again_is_led_to_the_successor
     call.command(3, |peer, now, id| peer.leave(now, id)).unwrap();
     let successor = regroup(&mut call, &[2]);
     call.advance(20_000).join("3", &ticket).becomes_call_of("2,3", 2_000);
-    assert_eq!(call.calls(3), [successor]);
+    assert_eq!(call.branch_ids(3), [successor]);
 }
 
 #[test]
@@ -293,7 +299,7 @@ fn a_new_ticket_completes_a_merge_that_was_refused() {
     let mut call = a_successor_that_shares_no_ticket_with_the_original();
     let ticket = call.heal().advance(2_000).invite(0);
     call.join("3", &ticket).becomes_call_of("0,1,3", 2_000);
-    assert_eq!(call.calls(3), call.calls(0));
+    assert_eq!(call.branch_ids(3), call.branch_ids(0));
 }
 
 #[test]
@@ -348,13 +354,13 @@ fn a_successor_and_its_own_successor_agree_on_which_goes_on() {
     regroup(&mut call, &[5, 6, 7, 8, 9]);
     // The second regroup parts at a later view than the first did, though of another call.
     churn_views(call.becomes_call_of("5-9", 1_000).advance(5_000), 5, 20);
-    let parent = call.calls(5);
+    let parent = call.branch_ids(5);
     call.split(&["5,6", "7,8", "9"]).advance(2_000);
     regroup(&mut call, &[9]);
     call.advance(100).heal().take_events();
     call.advance(5_000).becomes_call_of("5-9", 100);
     let moves = call.take_events().into_iter().filter(|it| matches!(it.1, Event::Moved { .. }));
-    assert_eq!((moves.count(), call.calls(9)), (1, parent));
+    assert_eq!((moves.count(), call.branch_ids(9)), (1, parent));
 }
 
 #[test]

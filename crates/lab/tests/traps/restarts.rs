@@ -31,7 +31,7 @@ fn a_member_that_left_and_restarted_does_not_help_an_old_disk_to_decide_a_view_a
     let ticket = call.start(0, false);
     call.join("1", &ticket).becomes_call_of("0,1", 1_000);
     call.advance(100).make("0", "snapshot");
-    call.operate(1, |peer, now| peer.leave(now, ticket.call())).unwrap();
+    call.operate(1, |peer, now| peer.leave(now, ticket.branch_id())).unwrap();
     call.within(2_000, |call| call.status(1).is_none());
 
     // Peer 0 lists both again, and the two would be every member of that list.
@@ -39,7 +39,7 @@ fn a_member_that_left_and_restarted_does_not_help_an_old_disk_to_decide_a_view_a
     call.join("1", &ticket).advance(5_000);
     assert!(!call.take_traces().iter().any(|(_, trace)| matches!(trace, Trace::Chosen(_))));
     call.restart("1", "intact").join("1", &ticket).takes_one_regroup(0, 1);
-    assert_ne!(call.calls(0), [ticket.call()], "they may go on only as another call");
+    assert_ne!(call.branch_ids(0), [ticket.branch_id()], "they may go on only as another call");
 }
 
 fn a_newcomer_has_no_key() -> Incident {
@@ -81,7 +81,7 @@ fn a_joiner_that_hangs_up_waits_for_a_leader_whose_disk_is_stalled() {
     let proposed = |(_, trace): &(_, Trace)| matches!(trace, Trace::Proposed(_));
     call.step("do = 'disk', who = '0', sync_ms = 3000");
     call.within(1_000, |call| call.take_traces().iter().any(proposed));
-    call.operate(1, |peer, now| peer.leave(now, ticket.call())).unwrap();
+    call.operate(1, |peer, now| peer.leave(now, ticket.branch_id())).unwrap();
 
     // Had the joiner forgotten the call by now, its seat would freeze it.
     call.step("do = 'disk', who = '0', sync_ms = 0").advance(10_000);
@@ -97,8 +97,8 @@ fn a_founder_with_a_disk_from_when_it_was_alone_makes_no_second_view_two() {
 
     call.split(&["0,2", "1"]).restart("0", "old").join("2", &ticket);
     call.becomes_call_of("0,2", 2_000);
-    assert_ne!(call.calls(0), [ticket.call()], "it must be shown as another call");
-    assert_eq!((call.calls(1), call.view_number(1)), (vec![ticket.call()], 2));
+    assert_ne!(call.branch_ids(0), [ticket.branch_id()], "it must be shown as another call");
+    assert_eq!((call.branch_ids(1), call.view_number(1)), (vec![ticket.branch_id()], 2));
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn a_wiped_device_is_still_blank_after_it_has_caught_up_and_restarted() {
     let traces = call.take_traces();
     let restored = traces.iter().filter(|(_, trace)| matches!(trace, Trace::Restored(_)));
     assert_eq!(restored.count(), 0, "neither has saved the view");
-    assert_eq!(call.calls(0), [ticket.call()]);
+    assert_eq!(call.branch_ids(0), [ticket.branch_id()]);
     assert!(!traces.iter().any(|(_, trace)| matches!(trace, Trace::Chosen(_))));
     assert_eq!((call.view_number(0), call.phase(0)), (before, Some(Phase::CutOff)));
     assert!(call.are_apart("0", "1,2"));
@@ -142,11 +142,15 @@ fn a_call_returns_from_a_blackout_under_a_new_key() {
     for members in [2, 5] {
         let all = format!("0-{}", members - 1);
         let mut call = Incident::with_members(members);
-        let id = call.status(0).unwrap().call;
+        let id = call.status(0).unwrap().branch_id;
         call.make(&all, "power_loss").advance(5_000).take_traces();
         call.restart(&all, "intact").becomes_call_of(&all, 2_000);
         assert!(took_path(&mut call, "closing"));
-        assert_ne!(call.status(0).unwrap().call, id, "no disk can show that the old call is open");
+        assert_ne!(
+            call.status(0).unwrap().branch_id,
+            id,
+            "no disk can show that the old call is open"
+        );
         assert_eq!(call.view_number(0), 1, "the first view seats everybody");
         call.make("9", "join").becomes_call_of(&format!("{all},9"), 2_000);
         call.finish();

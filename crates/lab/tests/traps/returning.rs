@@ -25,10 +25,10 @@ fn a_wiped_device_whose_ticket_names_a_lost_view_is_back_by_one_regroup() {
 #[test]
 fn a_wiped_device_does_not_help_an_old_disk_to_decide_that_view_again() {
     let mut call = a_view_dies_with_its_chooser("old");
-    let id = call.calls(1);
+    let id = call.branch_ids(1);
     call.take_traces();
     call.advance(5_000);
-    let decides = |trace: &Trace| matches!(trace, Trace::Chosen(view) if id == [view.call()]);
+    let decides = |trace: &Trace| matches!(trace, Trace::Chosen(view) if id == [view.branch_id()]);
     assert!(!call.take_traces().iter().any(|(_, trace)| decides(trace)));
 }
 
@@ -58,7 +58,7 @@ fn a_member_that_restarts_and_hangs_up_gets_its_leave_recorded() {
         let mut call = call_by_hand(9);
         call.restart(&leaver.to_string(), "intact");
         call.command(leaver, |peer, now, id| peer.leave(now, id)).unwrap();
-        call.within(1_500, |call| call.calls(leaver).is_empty());
+        call.within(1_500, |call| call.branch_ids(leaver).is_empty());
     }
 }
 

@@ -32,7 +32,7 @@ fn a_ticket_outlives_its_issuer() {
         let mut call = call_of(2, seed);
         let ticket = call.invite(0);
         order(&mut call, 0, CallRequest::Leave).unwrap();
-        call.within(3_000, |call| call.calls(0).is_empty() && call.members(1) == [1]);
+        call.within(3_000, |call| call.branch_ids(0).is_empty() && call.members(1) == [1]);
         call.make("0", "kill").ask(2, ControlRequest::Join(Some(ticket))).unwrap();
         call.becomes_call_of("1-2", 3_000);
     }

@@ -89,7 +89,7 @@ fn a_ticket_to_a_successor_that_is_only_on_offer_shows_it_as_the_persons_call() 
     let ticket = call.advance(500).invite(0);
     call.take_events();
     let events = call.join("1", &ticket).advance(100).take_events();
-    let shows = |event: &Event| matches!(event, Event::View(view) if view.call() == successor);
+    let shows = |event: &Event| matches!(event, Event::View(view) if view.branch_id() == successor);
     assert!(events.iter().any(|(peer, event)| *peer == 1 && shows(event)));
 }
 

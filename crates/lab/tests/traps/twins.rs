@@ -41,7 +41,7 @@ fn the_later_tablet_stays_and_both_people_are_told() {
         call.advance(20_000);
         let (views, gap) = (call.view_number(1) - before, call.longest_gap("0-2"));
         assert!(views <= 5 && gap <= UNNOTICED, "{views} views, and a gap of {gap} ms");
-        assert!(call.calls(FIRST).is_empty() && call.calls(SECOND).len() == 1);
+        assert!(call.branch_ids(FIRST).is_empty() && call.branch_ids(SECOND).len() == 1);
         assert!(call.hears(SECOND, 1));
         let events = call.take_events();
         let told = |who, test: fn(&Event) -> bool| {
@@ -68,7 +68,7 @@ fn nobody_gives_way_to_a_twin_that_has_gone() {
     let mut call = with_twins(0, "network = { delay_ms = 25 }");
     call.within(1_000, |call| call.view_number(1) == 5);
     call.make(&SECOND.to_string(), "kill").advance(10_000);
-    assert!(call.calls(FIRST).len() == 1 && call.hears(FIRST, 1));
+    assert!(call.branch_ids(FIRST).len() == 1 && call.hears(FIRST, 1));
 }
 
 /// Each half has two seats of four, and a spare tablet with a card of the other half.
@@ -116,11 +116,12 @@ fn in_a_call_of_two_the_later_tablet_stays_and_the_call_keeps_its_id() {
         let mut call = two_tablets(&format!("seed = {seed}\n{network}"));
         let [founder, other] = [[0, FIRST], [FIRST, 0]][seed % 2];
         let ticket = call.start(founder, false);
-        let id = call.join(&other.to_string(), &ticket).advance(2_000 + 97 * seed as u64).calls(0);
+        let id =
+            call.join(&other.to_string(), &ticket).advance(2_000 + 97 * seed as u64).branch_ids(0);
         let ticket = call.invite(0);
         call.join(&SECOND.to_string(), &ticket).advance(15_000);
-        assert!(call.calls(FIRST).is_empty() && call.hears(SECOND, 0), "seed {seed}");
-        assert_eq!(call.calls(0), id, "seed {seed}");
+        assert!(call.branch_ids(FIRST).is_empty() && call.hears(SECOND, 0), "seed {seed}");
+        assert_eq!(call.branch_ids(0), id, "seed {seed}");
     }
 }
 
@@ -140,7 +141,7 @@ fn a_lost_tablet_gives_way_to_the_spare_with_which_the_others_have_closed_the_ca
     call.join("1,3", &ticket).advance(2_000).split(&["0,1,4", "3"]).restart("1", "intact");
     assert!(call.join("4", &ticket).advance(4_000).hears(SECOND, 0));
     call.heal().advance(15_000);
-    assert!(call.calls(FIRST).is_empty() && call.hears(SECOND, 0));
+    assert!(call.branch_ids(FIRST).is_empty() && call.hears(SECOND, 0));
 }
 
 #[test]
@@ -155,7 +156,7 @@ fn both_spares_of_a_call_of_two_stay_if_they_come_on_together() {
         call.join("3", &ticket).advance(2_000 + 97 * seed);
         let tickets = [call.invite(FIRST), call.invite(0)];
         call.join("1", &tickets[0]).join("4", &tickets[1]).advance(15_000);
-        let have_gone = call.calls(0).is_empty() && call.calls(FIRST).is_empty();
+        let have_gone = call.branch_ids(0).is_empty() && call.branch_ids(FIRST).is_empty();
         assert!(have_gone && call.hears(1, SECOND), "the wrong tablets stay on seed {seed}");
     }
 }

@@ -42,7 +42,7 @@ impl Crowd {
     }
 
     fn press(&mut self, peer: usize) {
-        self.call.command(peer, |peer, _, call| peer.set_urgent(call, true));
+        self.call.command(peer, |peer, _, branch_id| peer.set_urgent(branch_id, true));
     }
 
     fn carried(&self) -> BTreeSet<usize> {

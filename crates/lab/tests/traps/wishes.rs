@@ -25,10 +25,10 @@ fn a_cancelled_ticket_stays_so_through_two_blackouts_and_a_merge() {
 #[test]
 fn a_vote_to_expel_goes_on_after_a_closing() {
     let mut call = call_by_hand(5);
-    let before = call.calls(0);
+    let before = call.branch_ids(0);
     move_to_expel(&mut call, 0, 4);
     call.vote("1", true).advance(500).make("2-4", "kill").restart("2-4", "intact");
-    call.within(10_000, |call| call.calls(0) != before && call.is_call_of("0-4"));
+    call.within(10_000, |call| call.branch_ids(0) != before && call.is_call_of("0-4"));
     call.advance(2_000).vote("2", true).within(3_000, |call| bars(call, 0, 4));
 }
 
@@ -151,7 +151,7 @@ fn whoever_hangs_up_and_is_held_up_by_a_full_disk_is_told() {
     call.command(2, Peer::leave).unwrap();
     assert!(is_told_why(call.advance(5_000), 2), "nobody says why");
     call.step("do = 'disk', who = '1', full = false");
-    call.within(3_000, |call| call.calls(2).is_empty());
+    call.within(3_000, |call| call.branch_ids(2).is_empty());
 }
 
 #[test]

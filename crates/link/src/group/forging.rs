@@ -1,6 +1,6 @@
 //! Multicast that no honest peer sends, for tests and the simulator.
 
-use muster_base::{CallId, Identity, Incarnation, Random, Time, wire};
+use muster_base::{BranchId, Identity, Incarnation, Random, Time, wire};
 
 use muster_net::Site;
 
@@ -26,13 +26,13 @@ impl Forgery {
     /// Seals it under `key`, signed by `signer`.
     pub fn seal(
         &self,
-        call: CallId,
+        branch_id: BranchId,
         signer: &Identity,
         key: GroupKey,
         random: &mut Random,
     ) -> Vec<u8> {
         let now = Time::default();
-        let mut group = Group::new(now, call, signer.clone(), random);
+        let mut group = Group::new(now, branch_id, signer.clone(), random);
         group.add_key(now, Incarnation([0; 32]), GroupKey { certified: true, ..key });
         (group.keys[0].seat, group.counter) = (Some(self.seat), self.counter - 1);
         group.camping.handle_heard(now, self.site);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, Time, ms};
+use muster_base::{BranchId, Time, ms};
 use muster_net::{Door, Jam, Knock, MAX_ANSWER, MAX_KNOCK, Pressure};
 
 use super::Links;
@@ -20,16 +20,16 @@ const TAP_GAP: Duration = ms(20);
 
 impl Links {
     /// Sets the calls whose knocks pass.
-    pub fn set_gates(&mut self, gates: &[CallId]) {
+    pub fn set_gates(&mut self, gates: &[BranchId]) {
         gates.clone_into(&mut self.knocks.gates);
     }
 
     /// See [`muster_net::Net::knock`].
-    pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
+    pub fn knock(&mut self, now: Time, gate: BranchId, to: SocketAddr, payload: &[u8]) {
         self.try_door(now, gate, Door::Known(to), payload);
     }
 
-    pub(super) fn try_door(&mut self, now: Time, gate: CallId, door: Door, payload: &[u8]) {
+    pub(super) fn try_door(&mut self, now: Time, gate: BranchId, door: Door, payload: &[u8]) {
         if payload.len() > MAX_KNOCK || !self.solitude.may_knock(now, self.table.len() <= FEW) {
             return;
         }

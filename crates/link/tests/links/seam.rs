@@ -1,11 +1,11 @@
 //! What membership may expect of any transport, asked only through the trait.
 
-use muster_base::{CallId, ms};
+use muster_base::{BranchId, ms};
 use muster_net::{Delivery, Door, Fact, LinkEvent, Ping, Way, Work};
 
 use crate::net::{CALM, Net, Weather, address};
 
-const GATE: CallId = CallId([7; 16]);
+const GATE: BranchId = BranchId([7; 16]);
 
 fn at(net: &mut Net, peer: usize) -> &mut dyn muster_net::Net {
     &mut net.peers[peer].links

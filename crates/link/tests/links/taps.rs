@@ -1,12 +1,12 @@
 //! The knocks of a device that has lost all its calls.
 
-use muster_base::{CallId, Random, ms};
+use muster_base::{BranchId, Random, ms};
 use muster_link::{Controller, Links};
 use muster_net::{Door, LinkEvent};
 
 use crate::net::{CALM, Net, address};
 
-const GATE: CallId = CallId(*b"the id of a call");
+const GATE: BranchId = BranchId(*b"the id of a call");
 const REQUEST: &[u8] = &[7; 700];
 const TAP: usize = 32;
 
@@ -81,6 +81,6 @@ fn a_tap_draws_less_than_itself_and_nothing_at_another_gate() {
     net.run(ms(100));
     assert_eq!(Vec::from_iter(net.sent_by(1).map(|it| it.bytes.len())), [13]);
     net.peers[1].links = Links::new(Random::from_seed([9; 32]));
-    net.peers[1].links.set_gates(&[CallId([1; 16])]);
+    net.peers[1].links.set_gates(&[BranchId([1; 16])]);
     assert!(!net.inject(1, address(66), &tap));
 }

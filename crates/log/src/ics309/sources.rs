@@ -65,7 +65,7 @@ impl Row {
 
     /// The end of its call's id. That stays through every move, and devices move at different times.
     pub fn origin(&self) -> &str {
-        let start = self.call.len().saturating_sub(2 * size_of::<muster_node::Origin>());
+        let start = self.call.len().saturating_sub(2 * size_of::<muster_node::CallId>());
         self.call.get(start..).unwrap_or(&self.call)
     }
 }

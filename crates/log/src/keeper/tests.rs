@@ -12,7 +12,7 @@ use crate::files::Reading;
 struct Desk {
     log: LogKeeper,
     peer: Peer,
-    call: CallId,
+    branch_id: BranchId,
     committed: Event,
     home: TempDir,
 }
@@ -40,23 +40,28 @@ impl Desk {
             addresses: Vec::new(),
             probe: Probe::default(),
         });
-        let call = peer.start_call(at(0), name, false);
+        let branch_id = peer.start_call(at(0), name, false);
         let committed = loop {
             match peer.poll_action(at(0)).unwrap() {
                 Action::Event(_, event @ Event::Committed(_)) => break event,
-                Action::Save(call, _) => peer.handle_saved(at(0), call, true),
+                Action::Save(branch_id, _) => peer.handle_saved(at(0), branch_id, true),
                 _ => {}
             }
         };
         let home = tempfile::tempdir().unwrap();
         let mut log = LogKeeper::start(home.path()).unwrap();
-        log.handle_event(&peer, call, &committed);
-        Self { log, peer, call, committed, home }
+        log.handle_event(&peer, branch_id, &committed);
+        Self { log, peer, branch_id, committed, home }
     }
 
     fn see_cards(&mut self, count: u32) {
         for credential in (1..=count).map(|number| card(number).credential().clone()) {
-            self.log.show(self.call, credential.device, Paper::Card, LogEntry::Card { credential });
+            self.log.show(
+                self.branch_id,
+                credential.device,
+                Paper::Card,
+                LogEntry::Card { credential },
+            );
         }
     }
 
@@ -64,7 +69,7 @@ impl Desk {
         for now in ms.step_by(20) {
             self.log.handle_frame(
                 at(now),
-                (self.call, DeviceId([7; 32])),
+                (self.branch_id, DeviceId([7; 32])),
                 now as u32 / 20,
                 &|| None,
             );
@@ -118,7 +123,7 @@ fn more_cards_than_fill_a_file_push_nothing_out() {
 fn a_new_file_repeats_only_the_cards_of_the_seated_and_a_returner_s_is_written_again() {
     let mut desk = Desk::new();
     desk.see_cards(5);
-    desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+    desk.log.handle_event(&desk.peer, desk.branch_id, &desk.committed);
     let links = |home: &Path| entries(home).iter().filter(|it| !it.is_paper()).count();
     eventually(|| links(desk.home.path()) == 2);
     fs::remove_dir_all(desk.home.path().join("log")).unwrap();
@@ -166,7 +171,7 @@ fn a_card_or_an_end_that_finds_the_queue_full_is_offered_again() {
         desk.see_cards(1);
     }
     stall_or_resume(&mut desk);
-    desk.log.end(desk.call);
+    desk.log.end(desk.branch_id);
     assert!(matches!(desk.log.review(at(0)), Some(Err(_))));
     stall_or_resume(&mut desk);
     assert_eq!(desk.log.review(at(0)), Some(Ok(())));
@@ -181,7 +186,7 @@ fn a_disk_that_fails_for_a_while_is_reported_and_loses_nothing() {
     let (home, folder) = (tempfile::tempdir().unwrap(), "log");
     fs::write(home.path().join(folder), "in the way").unwrap();
     desk.log = LogKeeper::start(home.path()).unwrap();
-    desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+    desk.log.handle_event(&desk.peer, desk.branch_id, &desk.committed);
     desk.hear(0..500);
     eventually(|| matches!(desk.log.review(at(2_000)), Some(Err(_))));
     fs::remove_file(home.path().join(folder)).unwrap();
@@ -227,7 +232,7 @@ fn texts(home: &Path) -> usize {
 fn talk_that_waited_through_a_stall_has_its_own_lengths() {
     let mut desk = Desk::new();
     for sequence in (0..50).chain(150..175) {
-        desk.log.handle_frame(at(9_000), (desk.call, DeviceId([7; 32])), sequence, &|| None);
+        desk.log.handle_frame(at(9_000), (desk.branch_id, DeviceId([7; 32])), sequence, &|| None);
     }
     assert_eq!(talk(desk.stop().path()), [1_000, 500]);
 }
@@ -237,7 +242,7 @@ fn talk_that_begins_before_its_speaker_s_seat_is_chosen_bears_its_voice() {
     let mut desk = Desk::new();
     for sequence in 0..40 {
         let incarnation = || (sequence > 2).then_some(Incarnation([1; 32]));
-        desk.log.handle_frame(at(0), (desk.call, DeviceId([7; 32])), sequence, &incarnation);
+        desk.log.handle_frame(at(0), (desk.branch_id, DeviceId([7; 32])), sequence, &incarnation);
     }
     let frames = entries(desk.stop().path()).into_iter().filter_map(|entry| match entry {
         LogEntry::Spoke { frames, .. } => frames.map(|it| (it.voice, it.first, it.last)),
@@ -251,7 +256,7 @@ fn a_speaker_who_restarts_at_once_begins_a_new_transmission() {
     let mut desk = Desk::new();
     for (life, sequence) in [1, 2].into_iter().flat_map(|life| (0..40).map(move |it| (life, it))) {
         let incarnation = || Some(Incarnation([life; 32]));
-        desk.log.handle_frame(at(0), (desk.call, DeviceId([7; 32])), sequence, &incarnation);
+        desk.log.handle_frame(at(0), (desk.branch_id, DeviceId([7; 32])), sequence, &incarnation);
     }
     assert_eq!(talk(desk.stop().path()), [800, 800]);
 }
@@ -260,11 +265,11 @@ fn a_speaker_who_restarts_at_once_begins_a_new_transmission() {
 fn a_saved_text_that_a_crash_kept_from_the_log_gets_its_row_unless_the_past_was_deleted() {
     let mut desk = Desk::new();
     let held = |desk: &mut Desk, count| {
-        let call = desk.call;
-        desk.log.send(ToWriter::Held(Box::new((0..count).map(move |id| (call, text(id))))));
+        let branch_id = desk.branch_id;
+        desk.log.send(ToWriter::Held(Box::new((0..count).map(move |id| (branch_id, text(id))))));
     };
     held(&mut desk, 0);
-    desk.log.note(Moment::now(), desk.call, LogNews::Entry(text(0)));
+    desk.log.note(Moment::now(), desk.branch_id, LogNews::Entry(text(0)));
     for (is_deleted, expected) in [(false, 2), (false, 2), (true, 0)] {
         let elsewhere = tempfile::tempdir().unwrap();
         desk.log = LogKeeper::start(elsewhere.path()).unwrap();
@@ -272,7 +277,7 @@ fn a_saved_text_that_a_crash_kept_from_the_log_gets_its_row_unless_the_past_was_
             fs::remove_dir_all(desk.home.path().join("log")).unwrap();
         }
         desk.log = LogKeeper::start(desk.home.path()).unwrap();
-        desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+        desk.log.handle_event(&desk.peer, desk.branch_id, &desk.committed);
         held(&mut desk, 2);
         desk.log = LogKeeper::start(elsewhere.path()).unwrap();
         assert_eq!(texts(desk.home.path()), expected);
@@ -285,10 +290,10 @@ fn what_a_failing_disk_makes_the_log_give_up_is_admitted_and_spares_the_texts() 
     let home = tempfile::tempdir().unwrap();
     fs::write(home.path().join("log"), "in the way").unwrap();
     desk.log = LogKeeper::start(home.path()).unwrap();
-    desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+    desk.log.handle_event(&desk.peer, desk.branch_id, &desk.committed);
     let bulky = LogEntry::Moved { successor: "a".repeat(1 << 20) };
     for entry in [text(0)].into_iter().chain(vec![bulky; 6]) {
-        desk.log.note(Moment::now(), desk.call, LogNews::Entry(entry));
+        desk.log.note(Moment::now(), desk.branch_id, LogNews::Entry(entry));
     }
     // The writer has taken those once there has been room for all of these.
     (0..=QUEUE).for_each(|_| desk.log.writer.as_ref().unwrap().0.send(ToWriter::Hurry).unwrap());
@@ -304,7 +309,7 @@ fn the_board_is_to_keep_all_that_has_come_since_the_disk_began_to_fail() {
     let home = tempfile::tempdir().unwrap();
     fs::write(home.path().join("log"), "in the way").unwrap();
     desk.log = LogKeeper::start(home.path()).unwrap();
-    desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+    desk.log.handle_event(&desk.peer, desk.branch_id, &desk.committed);
     let kept_since = |desk: &mut Desk, now| desk.log.progress.review(at(now), true);
     kept_since(&mut desk, 1_000);
     eventually(|| matches!(desk.log.review(at(2_000)), Some(Err(_))));
@@ -322,8 +327,8 @@ fn an_alert_verifies_wherever_it_was_raised() {
         let (height, accuracy) = (Some(longitude as f32), Some(latitude.abs() as f32));
         let place = muster_node::Position { latitude, longitude, height, accuracy, age: 0 };
         let alert = (muster_node::Body::alert(Some(place), false), 0);
-        let note = desk.peer.write_note(at(2_000 * second), desk.call, alert, None).unwrap();
-        desk.log.handle_note(&desk.peer, desk.call, &NoteNews::Came(note));
+        let note = desk.peer.write_note(at(2_000 * second), desk.branch_id, alert, None).unwrap();
+        desk.log.handle_note(&desk.peer, desk.branch_id, &NoteNews::Came(note));
     }
     let lines = Reading::of_home(desk.stop().path()).unwrap().lines;
     assert_eq!(lines.iter().filter(|line| facts::holds(line)).count(), 50);
@@ -333,8 +338,8 @@ fn an_alert_verifies_wherever_it_was_raised() {
 fn an_alert_is_cancelled_with_the_raising_that_has_replaced_it() {
     let (mut desk, alert) = (Desk::new(), || (muster_node::Body::ALERT, 0));
     let [first, second] =
-        [0, 2_000].map(|now| desk.peer.write_note(at(now), desk.call, alert(), None).unwrap());
-    let end = desk.peer.withdraw_note(at(3_000), desk.call, alert()).unwrap();
+        [0, 2_000].map(|now| desk.peer.write_note(at(now), desk.branch_id, alert(), None).unwrap());
+    let end = desk.peer.withdraw_note(at(3_000), desk.branch_id, alert()).unwrap();
     let last_of_first = |notes: &[&Arc<Note>]| {
         let mut board = muster_node::Board::new(DeviceId([7; 32]));
         board.salvage(at(0), &Vec::from_iter(notes.iter().flat_map(|it| it.signed())));

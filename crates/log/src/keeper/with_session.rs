@@ -31,9 +31,9 @@ fn what_is_heard_before_the_log_is_told_of_its_call_has_a_row() {
         let request = ControlRequest::Call { title: None, ask: false, new: true };
         session.begin(cx, listen, &[], request, Subscriber::new().0);
         let view = cx.peer.newest_views().next().unwrap();
-        let (call, me) = (view.call(), cx.peer.device());
-        session.handle_action(cx, Action::Event(call, Event::View(view)));
-        session.handle_action(cx, Action::Event(call, Event::Urgent(me, 1)));
+        let (branch_id, me) = (view.branch_id(), cx.peer.device());
+        session.handle_action(cx, Action::Event(branch_id, Event::View(view)));
+        session.handle_action(cx, Action::Event(branch_id, Event::Urgent(me, 1)));
     });
     heard.unwrap();
     let log = (0..4_500).find_map(|_| {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Random, Time, ms};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Random, Time, ms};
 use muster_keys::EpochSecret;
 use muster_link::Links;
 use muster_media::{Frame, Media, MediaEvent, Sealed};
@@ -112,7 +112,7 @@ impl Call {
     pub fn camped(members: usize) -> Self {
         let mut call = Self::silent(members, members);
         for (at, peer) in call.peers.iter_mut().enumerate() {
-            peer.links.join_group(call.now, call.view.0.charter.call, identity(at));
+            peer.links.join_group(call.now, call.view.0.charter.branch_id, identity(at));
         }
         call.commit([]);
         call.run(3_000);
@@ -390,7 +390,7 @@ fn nothing() -> Content {
         hang_ups: 0,
         lines: Default::default(),
         charter: Charter {
-            call: CallId([1; 16]),
+            branch_id: BranchId([1; 16]),
             name,
             ask: false,
             rung: false,

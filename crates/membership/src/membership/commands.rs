@@ -42,7 +42,7 @@ impl Membership {
         addresses: &[SocketAddr],
     ) -> Ticket {
         let (issued, contacts) = ((view.number, view.print()), self.contacts(net, view, addresses));
-        let mut ticket = Ticket::new(self.call, secret, self.me, issued, contacts);
+        let mut ticket = Ticket::new(self.branch_id, secret, self.me, issued, contacts);
         ticket.asks = view.charter.ask;
         ticket
     }
@@ -77,7 +77,7 @@ impl Membership {
         if view.seat(&self.me.0).is_some() && !self.acts.any(|it| *it == Act::CancelTickets(ticket))
         {
             self.acts.withdraw(|it| matches!(it, Act::CloseTickets(_)) && *it != act(ticket));
-            self.acts.sign(self.call, act(ticket), &self.who.identity);
+            self.acts.sign(self.branch_id, act(ticket), &self.who.identity);
         }
     }
 
@@ -104,7 +104,7 @@ impl Membership {
             let name = self.doubts.name_of(&guest, &view);
             self.emit(Event::LetIn { guest, name, by: self.me.0 });
         }
-        self.acts.sign(self.call, Act::LetIn(guest, link), &self.who.identity);
+        self.acts.sign(self.branch_id, Act::LetIn(guest, link), &self.who.identity);
         self.stirred = true;
         Ok(())
     }
@@ -115,7 +115,7 @@ impl Membership {
             && !self.seeker.is_knocking()
             && let Some(link) = self.way_in.take_new_link(view, &self.me.0)
         {
-            self.acts.sign(self.call, Act::LetIn(self.me.0, link), &self.who.identity);
+            self.acts.sign(self.branch_id, Act::LetIn(self.me.0, link), &self.who.identity);
             self.stirred = true;
         }
     }
@@ -186,7 +186,7 @@ impl Membership {
         if yes && self.is_disowned() {
             return Err(CommandError::Revoked);
         }
-        let signature = question.answer(self.call, yes, &self.who.identity);
+        let signature = question.answer(self.branch_id, yes, &self.who.identity);
         if yes && question.motion == Motion::Expel && self.finder.is_idle {
             self.trace(Trace::Agrees(question.subject));
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_base::{CallId, Digest, Incarnation, Time, ms, wire};
+use muster_base::{BranchId, Digest, Incarnation, Time, ms, wire};
 use muster_consensus::{Claim, Request, Step, Tally, Voter, Warrant, key_package_digest};
 use muster_net::{Delivery, Door, Fact, LinkEvent, Net, Role};
 use serde_bytes::ByteBuf;
@@ -71,17 +71,17 @@ impl Liar {
     }
 
     /// The call.
-    pub fn call(&self) -> CallId {
-        self.stolen.call
+    pub fn branch_id(&self) -> BranchId {
+        self.stolen.branch_id
     }
 
     /// Notes that the peer at `from` has these `views`. With none of this call or of a
     /// successor, it is a newcomer, whose first view no design can keep from being its inviter's word.
     pub fn size_up(&mut self, from: SocketAddr, views: &[Arc<View>]) {
         let mut calls = views.iter().flat_map(|view| {
-            view.charter.ancestors.iter().map(|(call, _)| *call).chain([view.call()])
+            view.charter.ancestors.iter().map(|(branch_id, _)| *branch_id).chain([view.branch_id()])
         });
-        match calls.any(|call| call == self.call()) {
+        match calls.any(|branch_id| branch_id == self.branch_id()) {
             true => self.informed.insert(from),
             false => self.informed.remove(&from),
         };
@@ -105,7 +105,7 @@ impl Liar {
         match event {
             LinkEvent::Answer { from, binding, payload, .. } => {
                 let Some(answer) = Answer::open(binding, &payload) else { return };
-                if answer.call == self.stolen.call && answer.view <= self.view.number {
+                if answer.branch_id == self.stolen.branch_id && answer.view <= self.view.number {
                     net.open(now, answer.incarnation, Role::Guest, Some(from));
                     self.victims.insert(answer.incarnation);
                 } else if self.victims.remove(&answer.incarnation) {
@@ -142,7 +142,7 @@ impl Liar {
 
     /// Asks everybody for a link and no seat, as one who knows of a newer view.
     fn knock(&mut self, now: Time, net: &mut dyn Net) {
-        let Membership { who, voter, notes, me: (device, incarnation), call, .. } =
+        let Membership { who, voter, notes, me: (device, incarnation), branch_id, .. } =
             &mut self.stolen;
         let basis = self.view.number.next();
         let claim = Claim {
@@ -155,10 +155,13 @@ impl Liar {
             key_package: key_package_digest(&[]),
             purpose: muster_consensus::Purpose::Return,
         };
-        let request = Arc::new(Request::new(*call, claim, &who.identity, None));
+        let request = Arc::new(Request::new(*branch_id, claim, &who.identity, None));
         let knock = wire::encode(&Some(Application::new(request, ByteBuf::new())));
         net.note(now, Fact::Status(&wire::encode(&Status::new(basis, []))));
-        notes.addresses.values().for_each(|to| net.knock(now, *call, Door::Known(*to), &knock));
+        notes
+            .addresses
+            .values()
+            .for_each(|to| net.knock(now, *branch_id, Door::Known(*to), &knock));
     }
 }
 

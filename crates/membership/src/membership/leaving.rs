@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Time, ms};
+use muster_base::{BranchId, DeviceId, Time, ms};
 use muster_consensus::{Act, Objection};
 use muster_net::{Net, Past};
 
@@ -84,13 +84,13 @@ impl Membership {
     }
 
     /// Whether this call has closed `branch`, has no quorum, and still counts on this device.
-    pub fn is_frozen_heir_of(&self, branch: CallId) -> bool {
+    pub fn is_frozen_heir_of(&self, branch: BranchId) -> bool {
         self.trail.closes(branch) && self.is_listed_with_others() && !self.has_quorum()
     }
 
     /// Takes a hang-up back if `ticket` can only lead here. Those who have hung up show nobody the way.
     pub fn take_old_ticket(&mut self, ticket: &Ticket) {
-        if self.is_frozen_heir_of(ticket.call()) {
+        if self.is_frozen_heir_of(ticket.branch_id()) {
             self.want_in();
         }
     }
@@ -222,7 +222,7 @@ impl Membership {
                 let acts = [self.notes.stay.leave(seat), Act::StepOut(seat.since)];
                 if !self.acts.any(|it| acts.contains(it)) {
                     let act = acts[usize::from(self.finder.steps_out)];
-                    self.acts.sign(self.call, act, &self.who.identity);
+                    self.acts.sign(self.branch_id, act, &self.who.identity);
                 }
             }
             (Intent::Rejoining, None) => {

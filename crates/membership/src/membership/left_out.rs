@@ -73,7 +73,7 @@ impl Membership {
     /// Notes an answer from somebody whom we trust. One with a quorum is a way in, or an offer.
     pub(super) fn meet_answerer(&mut self, now: Time, answer: &Answer) {
         let seat = self.view().and_then(|view| view.seat_of((answer.device, answer.incarnation)));
-        let shares_key = answer.call == self.call && seat.is_some() && self.has_voice();
+        let shares_key = answer.branch_id == self.branch_id && seat.is_some() && self.has_voice();
         if !(answer.quorate || shares_key) {
             self.meet_outsider(now);
         }

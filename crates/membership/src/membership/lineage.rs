@@ -1,6 +1,6 @@
 //! The branches that this device has come through, what it brings from them, and for which it answers knocks.
 
-use muster_base::{CallId, DeviceId, Time};
+use muster_base::{BranchId, DeviceId, Time};
 use muster_consensus::{MAX_ANCESTORS, Parting, Stay};
 use muster_net::{Fact, Jam, Net, Work};
 
@@ -15,7 +15,7 @@ const MAX_RELATIVES: usize = 64;
 const MERGED_GATES: usize = 4;
 
 impl Membership {
-    pub(super) fn ancestors(&self) -> impl Iterator<Item = &(CallId, Parting)> {
+    pub(super) fn ancestors(&self) -> impl Iterator<Item = &(BranchId, Parting)> {
         let listed = self.view().into_iter().flat_map(|view| &view.charter.ancestors);
         listed.chain(&self.notes.remote_ancestors)
     }
@@ -23,34 +23,36 @@ impl Membership {
     /// What the device must keep of this branch and its ancestors as their record goes, so that nobody can give it
     /// another past of one. The branch that goes on `next` may know that already, and all know the original.
     pub fn partings(&self, next: Option<&Self>) -> Vec<(DeviceId, Memento)> {
-        let own = self.view().map(|view| (self.call, Parting::at(view)));
-        let is_known = |call: CallId, number| {
+        let own = self.view().map(|view| (self.branch_id, Parting::at(view)));
+        let is_known = |branch_id: BranchId, number| {
             let mut known = next.into_iter().flat_map(Self::ancestors);
-            call == self.family()
-                || next.is_some_and(|it| it.call == call)
-                || known.any(|(it, at)| *it == call && at.number >= number)
+            branch_id == self.family()
+                || next.is_some_and(|it| it.branch_id == branch_id)
+                || known.any(|(it, at)| *it == branch_id && at.number >= number)
         };
         let all = own.into_iter().chain(self.ancestors().copied());
-        all.filter(|(call, at)| !is_known(*call, at.number))
-            .filter_map(|(call, at)| Some((self.me.0, Memento::Left(call, at.number, at.print?))))
+        all.filter(|(branch_id, at)| !is_known(*branch_id, at.number))
+            .filter_map(|(branch_id, at)| {
+                Some((self.me.0, Memento::Left(branch_id, at.number, at.print?)))
+            })
             .collect()
     }
 
     /// Whether `ancestor` is among those that the charter lists.
-    pub fn descends_from(&self, ancestor: CallId) -> bool {
+    pub fn descends_from(&self, ancestor: BranchId) -> bool {
         self.view().is_some_and(|view| descends_from(view, &ancestor))
     }
 
     /// Whether this branch comes of a closing of `parent`, which has not gone on since.
     pub fn closes(&self, parent: &Self) -> bool {
-        self.trail.closes(parent.call)
-            && self
-                .ancestors()
-                .any(|(call, at)| *call == parent.call && at.number >= parent.number())
+        self.trail.closes(parent.branch_id)
+            && self.ancestors().any(|(branch_id, at)| {
+                *branch_id == parent.branch_id && at.number >= parent.number()
+            })
     }
 
     /// Notes that this device has, or has had, a record of `relative`.
-    pub fn note_relative(&mut self, relative: CallId) {
+    pub fn note_relative(&mut self, relative: BranchId) {
         let relatives = &mut self.notes.relatives;
         if !relatives.contains(&relative) {
             relatives.push(relative);
@@ -62,7 +64,7 @@ impl Membership {
 
     /// Leaves to `own`, in which the person stays for now, all who knock with its tickets.
     pub fn spare_gate_of(&mut self, now: Time, net: &mut dyn Net, own: &Self) {
-        self.tried_from = Some(own.call);
+        self.tried_from = Some(own.branch_id);
         self.view().cloned().inspect(|view| self.open_gates(now, net, view));
     }
 
@@ -71,18 +73,20 @@ impl Membership {
         self.tried_from = None;
         let Some((ours, theirs)) = self.view().cloned().zip(old.view()) else { return };
         // Whichever call this device has come through must prove itself, though it is no ancestor here.
-        let left = (old.call, Parting::at(theirs));
+        let left = (old.branch_id, Parting::at(theirs));
         let mut remote = Vec::from_iter([left].into_iter().chain(old.ancestors().copied()));
-        remote.retain(|(call, _)| *call != self.call && !descends_from(&ours, call));
+        remote.retain(|(branch_id, _)| {
+            *branch_id != self.branch_id && !descends_from(&ours, branch_id)
+        });
         remote.truncate(MAX_RELATIVES);
         if !remote.is_empty() {
             self.notes.remote_ancestors = remote;
             self.save_notes();
         }
-        let ancestors = theirs.charter.ancestors.iter().map(|(call, _)| *call);
-        let gates = [old.call].into_iter().chain(old.merged_gates(theirs)).chain(ancestors);
+        let ancestors = theirs.charter.ancestors.iter().map(|(branch_id, _)| *branch_id);
+        let gates = [old.branch_id].into_iter().chain(old.merged_gates(theirs)).chain(ancestors);
         for gate in Vec::from_iter(gates).into_iter().rev() {
-            if gate != self.call && !descends_from(&ours, &gate) {
+            if gate != self.branch_id && !descends_from(&ours, &gate) {
                 self.notes.relatives.retain(|it| *it != gate);
                 self.note_relative(gate);
             }
@@ -148,16 +152,16 @@ impl Membership {
     }
 
     /// The last few relatives that we have been in, and that `view` does not descend from.
-    fn merged_gates(&self, view: &View) -> Vec<CallId> {
+    fn merged_gates(&self, view: &View) -> Vec<BranchId> {
         let relatives = self.notes.relatives.iter().rev().copied();
-        let is_merged = |it: &CallId| !descends_from(view, it) && Some(*it) != self.tried_from;
+        let is_merged = |it: &BranchId| !descends_from(view, it) && Some(*it) != self.tried_from;
         relatives.filter(is_merged).take(MERGED_GATES).collect()
     }
 
     pub(super) fn open_gates(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         self.take_post(now, view);
-        let ancestors = view.charter.ancestors.iter().map(|(call, _)| *call);
-        let gates = [self.call].into_iter().chain(ancestors).chain(self.merged_gates(view));
+        let ancestors = view.charter.ancestors.iter().map(|(branch_id, _)| *branch_id);
+        let gates = [self.branch_id].into_iter().chain(ancestors).chain(self.merged_gates(view));
         let mut gates = Vec::from_iter(gates);
         for closed in self.trail.gates() {
             gates.extend((!gates.contains(&closed)).then_some(closed));
@@ -169,6 +173,6 @@ impl Membership {
     }
 }
 
-fn descends_from(view: &View, call: &CallId) -> bool {
-    view.charter.ancestors.iter().any(|(ancestor, _)| ancestor == call)
+fn descends_from(view: &View, branch_id: &BranchId) -> bool {
+    view.charter.ancestors.iter().any(|(ancestor, _)| ancestor == branch_id)
 }

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Time, ms, wire};
+use muster_base::{BranchId, DeviceId, Time, ms, wire};
 use muster_consensus::{Act, Heading, MAX_BARRED, MAX_TICKETS, Voucher};
 use muster_keys::Holder;
 use muster_net::{Delivery, Door, Net};
@@ -42,7 +42,7 @@ impl Membership {
     }
 
     /// Whether that vote leads to `relative`.
-    pub fn is_headed_for(&self, relative: CallId) -> bool {
+    pub fn is_headed_for(&self, relative: BranchId) -> bool {
         self.view().is_some_and(|view| self.merger.leads_to(&view.course, relative))
     }
 
@@ -50,7 +50,7 @@ impl Membership {
     /// first. Else their people would change places. True if that is this one.
     pub fn break_tie_with(&mut self, relative: &mut Self) -> bool {
         let voted = |it: &Self| Some(it.view()?.course.heading?.to);
-        if (voted(self), voted(relative)) != (Some(relative.call), Some(self.call)) {
+        if (voted(self), voted(relative)) != (Some(relative.branch_id), Some(self.branch_id)) {
             return false;
         }
         let stays = relative.ranks_after(self);
@@ -83,7 +83,8 @@ impl Membership {
     /// Asks for the view by which all go to `winner`, in which this peer has a seat and `ticket`.
     pub fn head_for(&mut self, now: Time, net: &mut dyn Net, winner: &Self, ticket: &Ticket) {
         let Some(view) = winner.view() else { return };
-        let is_ours = |act: &Act| matches!(act, Act::Head(_, Some(it)) if it.to == winner.call);
+        let is_ours =
+            |act: &Act| matches!(act, Act::Head(_, Some(it)) if it.to == winner.branch_id);
         // A camp gets its seats together, and one guide is enough.
         let rank = self.view().and_then(|view| view.index(&self.me.0)).unwrap_or_default();
         let seated_at = winner.presence.seats().iter().filter_map(|seat| seat.seated_at).min();
@@ -93,7 +94,7 @@ impl Membership {
         } else if !self.acts.any(is_ours) {
             let (guide, incarnation) = winner.me;
             let anchor = (view.number, view.print());
-            self.sign_heading(Some(Heading { to: winner.call, guide, incarnation, anchor }));
+            self.sign_heading(Some(Heading { to: winner.branch_id, guide, incarnation, anchor }));
             // The vouchers must be there before the certificate.
             self.show_way(now, net, winner, ticket);
         }
@@ -102,13 +103,13 @@ impl Membership {
     fn sign_heading(&mut self, heading: Option<Heading>) {
         self.acts.withdraw(|act| matches!(act, Act::Head(..)));
         let act = Act::Head(self.number(), heading);
-        self.acts.sign(self.call, act, &self.who.identity);
+        self.acts.sign(self.branch_id, act, &self.who.identity);
         self.stirred = true;
     }
 
     /// The peer has given up on `relative`. The person is told again of one that still answers.
     /// If it is the guide to that one, the vote has come to nothing.
-    pub fn stay(&mut self, relative: CallId) {
+    pub fn stay(&mut self, relative: BranchId) {
         if self.heading().is_some_and(|it| (it.to, it.guide) == (relative, self.me.0)) {
             self.void_heading();
         }
@@ -177,7 +178,7 @@ impl Membership {
         let (key, way) = (ticket.secret.key(), ticket.without_secret());
         // Before we have left, this only comes ahead of a vote, and must not pass for its result.
         let voted = self.view().and_then(|view| view.course.heading);
-        let is_onward = self.retired && voted.is_some_and(|it| it.to != winner.call);
+        let is_onward = self.retired && voted.is_some_and(|it| it.to != winner.branch_id);
         let is_there =
             |device| winner.presence.seats().iter().any(|it| it.device == device && it.in_touch);
         let welcome = self.view().zip(winner.view()).map(|(ours, theirs)| welcome(ours, theirs));
@@ -239,13 +240,13 @@ impl Membership {
         new.into_iter().for_each(|it| self.notes.vouchers.add(it));
         self.merger.handle_led(now);
         match self.heading().copied() {
-            Some(heading) if heading.to == way.call() => {
+            Some(heading) if heading.to == way.branch_id() => {
                 self.follow_heading(way.addresses().next(), lead)
             }
             Some(heading)
                 if is_onward
                     && heading.guide == sender.0
-                    && let Some(is_news) = self.merger.handle_onward(now, way.call()) =>
+                    && let Some(is_news) = self.merger.handle_onward(now, way.branch_id()) =>
             {
                 let lead = if is_news { Lead::Headed } else { lead };
                 self.outputs.push_back(Output::Lead(lead(way, sender.0)));
@@ -292,7 +293,7 @@ impl Membership {
             shared.first().into_iter().cycle().zip(new).filter(|_| ours.tickets.len() < MAX_TICKETS)
         {
             self.stirred |= self.acts.sign(
-                self.call,
+                self.branch_id,
                 Act::OpenTicket { ticket, beside: *beside },
                 &self.who.identity,
             );

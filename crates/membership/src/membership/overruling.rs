@@ -42,7 +42,7 @@ impl Membership {
         (bars.iter().any(|it| relative.is_outweighed_by(ours, it))
             || expels && others.len() < voters
             || admits && admitters < voters)
-            && !(theirs.charter.ancestors.is_empty() || self.descends_from(relative.call))
+            && !(theirs.charter.ancestors.is_empty() || self.descends_from(relative.branch_id))
     }
 
     /// Whether we may lead this branch into `relative` before that has all its bars: only if a few voted them.

@@ -25,7 +25,7 @@ impl Membership {
     /// Notes another call that the peer holds as it enters this one.
     pub fn meet_parent(&mut self, other: &Self) {
         // A record may say that it has retired before its successor has one, and so proves nothing.
-        if other.retired || other.notes.relatives.contains(&self.call) {
+        if other.retired || other.notes.relatives.contains(&self.branch_id) {
             return;
         }
         self.parents_heirs.extend(other.notes.lives.heirs());
@@ -43,7 +43,7 @@ impl Membership {
 
     /// Notes that `successor` is on disk. If it has used an heir of ours, no other successor may.
     pub fn note_successor(&mut self, successor: &Self) {
-        self.note_relative(successor.call);
+        self.note_relative(successor.branch_id);
         let is_used = |heir| successor.notes.lives.own().contains(heir);
         if self.notes.lives.heirs().iter().any(is_used) {
             self.renounce_heirs();

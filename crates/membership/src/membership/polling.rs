@@ -264,7 +264,7 @@ impl Membership {
     fn count_answer(&mut self, question: &Question, member: DeviceId, answer: Opinion) {
         if self.polls.is_news(question.id, &member, answer.0)
             && !(answer.0 && self.has_no_say(&member))
-            && question.is_answered(self.call, &member, answer.0, &answer.1)
+            && question.is_answered(self.branch_id, &member, answer.0, &answer.1)
         {
             self.polls.answer(question.id, member, answer);
         }

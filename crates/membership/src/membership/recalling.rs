@@ -104,7 +104,7 @@ impl Membership {
         let running = seats.filter(|it| view.seat_of((it.device, it.voice)).is_some());
         self.recall.survivors = running.map(|it| it.device).collect();
         self.shelve(earlier.all_asked().into_iter().map(|it| it.leaving(view)).collect());
-        let is_merge = !self.closings.is_heir && !self.descends_from(earlier.call);
+        let is_merge = !self.closings.is_heir && !self.descends_from(earlier.branch_id);
         if self.closings.is_heir {
             let cut_short =
                 earlier.polls.list().into_iter().filter(|it| it.motion == Motion::Admit);
@@ -114,14 +114,14 @@ impl Membership {
             self.view().and_then(|it| it.seat(&self.me.0)).is_some_and(|it| it.since.0 == 1);
         // Like a founder, those who follow open no question on their own word.
         let follows =
-            self.descends_from(earlier.call) && earlier.heading().is_none() && !has_signed;
+            self.descends_from(earlier.branch_id) && earlier.heading().is_none() && !has_signed;
         self.recall.shelf.is_kept = follows || is_merge && view.course.rump.lacks > 0;
         if self.has_witness_for(view) {
             self.take_up_from(now, earlier);
         }
         // That call went on without us, and those who saw how its votes ended have restarted.
-        let has_missed = |(call, at): &(_, Parting)| {
-            *call == earlier.call && at.number > earlier.polls.last_seated_in()
+        let has_missed = |(branch_id, at): &(_, Parting)| {
+            *branch_id == earlier.branch_id && at.number > earlier.polls.last_seated_in()
         };
         if !has_signed && self.ancestors().any(has_missed) {
             return;
@@ -144,15 +144,16 @@ impl Membership {
     /// Whether a `rump` has taken this question away from people who are here, and nobody could tell us of its end.
     fn may_have_ended(&self, id: PollId, rump: &Self) -> bool {
         let Some(view) = rump.view().filter(|it| it.course.rump.lacks > 0) else { return false };
-        let left = view.charter.ancestors.iter().map(|(call, _)| *call);
-        let mut shared = left.filter(|it| *it == self.call || self.descends_from(*it));
-        shared.any(|call| rump.polls.was_put_in(id, call))
-            && !(self.has_witness_for(view) || self.descends_from(rump.call))
+        let left = view.charter.ancestors.iter().map(|(branch_id, _)| *branch_id);
+        let mut shared = left.filter(|it| *it == self.branch_id || self.descends_from(*it));
+        shared.any(|branch_id| rump.polls.was_put_in(id, branch_id))
+            && !(self.has_witness_for(view) || self.descends_from(rump.branch_id))
     }
 
     /// Whether a member has had its seat in this very call since `successor` parted from it.
     fn has_witness_for(&self, successor: &View) -> bool {
-        let parting = successor.charter.ancestors.iter().find(|(call, _)| *call == self.call);
+        let parting =
+            successor.charter.ancestors.iter().find(|(branch_id, _)| *branch_id == self.branch_id);
         let both = self.view().zip(parting);
         both.is_some_and(|(view, (_, at))| view.seats.iter().any(|it| it.since <= at.number))
     }
@@ -170,7 +171,7 @@ impl Membership {
         let is_settled = now - self.recall.grown.1 >= SETTLES_IN;
         let due = self.recall.brought.extract_if(.., |(id, _, among)| {
             let has_most = 2 * view.seats.len() > *among
-                && (view.course.rump.lacks == 0 || self.polls.was_put_in(*id, self.call));
+                && (view.course.rump.lacks == 0 || self.polls.was_put_in(*id, self.branch_id));
             2 * view.majority() > *among || has_most && is_settled
         });
         for (id, yes, _) in Vec::from_iter(due) {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Incarnation, Time};
+use muster_base::{BranchId, DeviceId, Incarnation, Time};
 use muster_consensus::{Request, SignedClosing};
 use muster_keys::Holder;
 use muster_net::{Net, Work};
@@ -19,13 +19,13 @@ impl Membership {
     pub(super) fn leave_trail(&self, heir: &mut Self, closed: &View, deed: SignedClosing) {
         let Some(history) = &self.history else { return };
         let stretch = Stretch::new(history, &self.keeper.archive, closed, Some(deed));
-        heir.keeper.archive.inherit(&self.keeper.archive, self.call, stretch.after());
+        heir.keeper.archive.inherit(&self.keeper.archive, self.branch_id, stretch.after());
         heir.trail = self.trail.followed_by(stretch);
     }
 
     /// Keeps the end of `old`, from which the person has come, if it has voted to go here.
     pub fn keep_vote_of(&mut self, old: &Self) {
-        let is_voted = old.heading().is_some_and(|it| it.to == self.call);
+        let is_voted = old.heading().is_some_and(|it| it.to == self.branch_id);
         let Some(history) = old.history.as_ref().filter(|_| is_voted) else { return };
         if old.has_had_company() {
             let last = history.view();
@@ -46,7 +46,7 @@ impl Membership {
         &mut self,
         now: Time,
         net: &mut dyn Net,
-        gate: CallId,
+        gate: BranchId,
         request: &Request,
         from: SocketAddr,
     ) -> bool {
@@ -105,25 +105,28 @@ impl Membership {
         net: &mut dyn Net,
         view: &View,
         asker: Holder,
-        call: CallId,
+        branch_id: BranchId,
         have: ViewNumber,
     ) {
         let device = self.stragglers.get(&asker.1).unwrap_or(&asker.0);
         let last_place = self.last_place(view, device);
-        let way = match last_place.zip(self.history.as_ref()).filter(|_| call == self.call) {
+        let way = match last_place
+            .zip(self.history.as_ref())
+            .filter(|_| branch_id == self.branch_id)
+        {
             Some((last, history)) => history.at(have).map(|known| {
                 vec![Stage { legs: history.plan(&[], known, None, last.number.next()), deed: None }]
             }),
             None => self.trail.way_from(
                 &self.keeper.archive,
-                (call, have),
+                (branch_id, have),
                 device,
                 last_place.unwrap_or(view),
             ),
         };
         let message = match way {
-            Some(way) if self.trail.closes(call) || call == self.call => {
-                Message::Close(Close::Way(call, way))
+            Some(way) if self.trail.closes(branch_id) || branch_id == self.branch_id => {
+                Message::Close(Close::Way(branch_id, way))
             }
             // A vote to merge is a view of the asker's own branch.
             Some(mut way) => Message::Legs(way.remove(0).legs, Vec::new()),
@@ -151,7 +154,7 @@ impl Membership {
         }
         let trip = self.presence.round_trip();
         let tracker = self.tracker.get_or_insert(Tracker::new(now, trip, None));
-        let progress = tracker.handle_answer(now, trip, (answer.device, answer.call));
+        let progress = tracker.handle_answer(now, trip, (answer.device, answer.branch_id));
         let is_patient = tracker.is_patient(now);
         match progress {
             Progress::Arrived(first) => {
@@ -180,21 +183,22 @@ impl Membership {
         let Some(tracker) = &mut self.tracker else { return };
         tracker.handle_asked(now);
         let reached = self.history.as_ref().map(|own| tracker.reached(own.view()));
-        let (call, have) = reached.map_or((self.call, ViewNumber(0)), |it| (it.call(), it.number));
-        self.send(now, net, guide, Message::Close(Close::Whither(call, have)));
+        let (branch_id, have) =
+            reached.map_or((self.branch_id, ViewNumber(0)), |it| (it.branch_id(), it.number));
+        self.send(now, net, guide, Message::Close(Close::Whither(branch_id, have)));
     }
 
-    /// Follows as much as is proven of a `way` that begins in `call`, if we have asked for one.
+    /// Follows as much as is proven of a `way` that begins in `branch_id`, if we have asked for one.
     pub(super) fn handle_way(
         &mut self,
         now: Time,
         net: &mut dyn Net,
         view: &Arc<View>,
         guide: Incarnation,
-        (call, way): (CallId, &[Stage]),
+        (branch_id, way): (BranchId, &[Stage]),
     ) {
         let start = self.tracker.as_ref().map(|it| it.reached(view).clone());
-        let Some(start) = start.filter(|it| it.call() == call) else { return };
+        let Some(start) = start.filter(|it| it.branch_id() == branch_id) else { return };
         if let [Stage { deed: Some(deed), .. }] = way
             && self.handle_done(now, net, deed.closing.hash(), deed.signatures.clone())
         {
@@ -206,7 +210,7 @@ impl Membership {
             let passages = stage.passages(std::mem::replace(&mut reached, next));
             for Passage { view, made_by, .. } in &passages {
                 let steps = made_by.iter().map(|(_, certified)| &certified.step);
-                self.book.record(view, steps.flat_map(|it| it.hang_ups(view.call())));
+                self.book.record(view, steps.flat_map(|it| it.hang_ups(view.branch_id())));
             }
             if !passages.is_empty() {
                 self.emit(Event::FilledIn(passages));
@@ -217,7 +221,7 @@ impl Membership {
         }
         if reached.barred.contains(&self.me.0) {
             return self.end(Ending::Expelled);
-        } else if reached.call() != call {
+        } else if reached.branch_id() != branch_id {
             self.trace(Trace::Rare("trail"));
             if !self.intent.wants_in() {
                 return self.end(Ending::Left);

@@ -83,7 +83,7 @@ impl Membership {
     /// Notes whom the merge of the branch that the person has `left` does not take along.
     pub fn leave_behind(&mut self, now: Time, left: &Self) {
         if let Some((loser, winner)) = left.view().zip(self.view().cloned())
-            && left.is_headed_for(self.call)
+            && left.is_headed_for(self.branch_id)
         {
             self.doubts.leave_behind(now, loser, &winner);
         }
@@ -154,7 +154,7 @@ impl Membership {
                 let is_unanswered = self.seeker.unanswered_for(now) > REPEAT_EVERY
                     && !self.invitation.awaits_issuer(now);
                 (is_unanswered || self.refusal() == Some(Refusal::CutOff))
-                    && (answer.call == self.call
+                    && (answer.branch_id == self.branch_id
                         || self.invitation.ticket().is_none_or(|it| !it.asks))
                     && self.notes.vouchers.of(&voucher.ticket).is_some()
             }

@@ -1,10 +1,10 @@
-use muster_base::{CallId, Incarnation, wire};
+use muster_base::{BranchId, Incarnation, wire};
 use muster_consensus::{Act, Change, Charter, Content, Seat, SignedAct, StayId, Step};
 
 use super::*;
 use crate::ViewNumber;
 
-const CALL: CallId = CallId([1; 16]);
+const CALL: BranchId = BranchId([1; 16]);
 
 fn identity(n: u32) -> Identity {
     Identity::from_seed(&Digest::of("test", &n).0)
@@ -19,9 +19,9 @@ fn listing(n: u32, id: u8) -> Listing {
     Listing { stay, name: "x".parse().unwrap(), is_person: true }
 }
 
-fn hang_up_in(call: CallId, n: u32, id: u8) -> HangUp {
+fn hang_up_in(branch_id: BranchId, n: u32, id: u8) -> HangUp {
     let leave = Act::Leave { since: ViewNumber(1), stay: stay(id), former: None };
-    HangUp::of(call, &SignedAct::new(call, leave, &identity(n))).unwrap()
+    HangUp::of(branch_id, &SignedAct::new(branch_id, leave, &identity(n))).unwrap()
 }
 
 /// Device 0 is seated, and those in `dropped` are dropped. All are in their stay 1.
@@ -38,7 +38,7 @@ fn view(dropped: impl IntoIterator<Item = u32>, hang_ups: u32) -> View {
         kind,
         since,
     };
-    let charter = Charter { call: CALL, name, ask, rung, channel, ancestors };
+    let charter = Charter { branch_id: CALL, name, ask, rung, channel, ancestors };
     let first = Content::first(charter, vec![seat.into()]);
     let absent = dropped.into_iter().map(|n| listing(n, 1).absent(since, true)).collect();
     View::check(Content { absent, hang_ups, tickets: vec![stay.device], ..first }).unwrap()
@@ -79,7 +79,7 @@ fn a_hang_up_ends_its_own_stay_and_no_other() {
 fn one_from_another_call_or_with_a_false_signature_ends_none() {
     let mut forged = wire::encode(&hang_up_in(CALL, 2, 1));
     *forged.last_mut().unwrap() ^= 1;
-    let false_ones = [hang_up_in(CallId([2; 16]), 1, 1), wire::decode(&forged).unwrap()];
+    let false_ones = [hang_up_in(BranchId([2; 16]), 1, 1), wire::decode(&forged).unwrap()];
     let (mut book, view) = (OwnBook::default(), view([1, 2], 0));
     book.record(&view, false_ones.clone());
     assert_eq!(taught(&mut book, view.clone()).1, 0);

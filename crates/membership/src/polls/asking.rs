@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_base::{CallId, DeviceId};
+use muster_base::{BranchId, DeviceId};
 use muster_consensus::Question;
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +15,11 @@ pub(crate) struct Occasion(ViewNumber, [u8; 4]);
 
 impl Occasion {
     pub fn of(view: &View) -> Self {
-        Self(view.number, *view.call().0.first_chunk().expect("an id is longer"))
+        Self(view.number, *view.branch_id().0.first_chunk().expect("an id is longer"))
     }
 
-    pub fn is_in(self, call: CallId) -> bool {
-        call.0.starts_with(&self.1)
+    pub fn is_in(self, branch_id: BranchId) -> bool {
+        branch_id.0.starts_with(&self.1)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Name};
+use muster_base::{BranchId, DeviceId, Name};
 use muster_book::{Comer, DevicePrint, Reader, TicketPrint, Trust};
 use muster_consensus::Print;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{View, ViewNumber};
 
 /// What the device remembers of each channel or family of calls, by its gate or its oldest call.
-pub type ChannelBars = Arc<BTreeMap<CallId, Remembered>>;
+pub type ChannelBars = Arc<BTreeMap<BranchId, Remembered>>;
 
 /// What outlives the records of one family's calls. Each list has the oldest first.
 #[derive(Clone, Debug, Default)]
@@ -39,12 +39,12 @@ pub struct Remembered {
     /// its own host instead, and this device may be among them.
     pub hosts: Vec<(DeviceId, DeviceId)>,
     /// The branches that this device has left, each with the last view that it had there.
-    pub left: Vec<(CallId, ViewNumber, Print)>,
+    pub left: Vec<(BranchId, ViewNumber, Print)>,
 }
 
 impl Remembered {
     /// The last view that this device had of a `branch` that it has left.
-    pub fn last_view_of(&self, branch: CallId) -> Option<(ViewNumber, Print)> {
+    pub fn last_view_of(&self, branch: BranchId) -> Option<(ViewNumber, Print)> {
         self.left.iter().find(|it| it.0 == branch).map(|&(_, number, print)| (number, print))
     }
 
@@ -101,17 +101,17 @@ pub enum Memento {
     /// It is revoked, and has never been given the secret of this ticket.
     Lacks(DeviceId),
     /// Only in homes of formats 7 and 8, and of no effect.
-    HungUp(CallId, ViewNumber),
+    HungUp(BranchId, ViewNumber),
     /// See [`Remembered::hosts`]. `None` takes it off that list.
     GuestOf(Option<DeviceId>),
     /// Only in homes of format 8, and of no effect.
-    LedTo(CallId),
+    LedTo(BranchId),
     /// The same.
     Invited(OldLine),
     /// The same.
-    ExpelledFrom(CallId),
+    ExpelledFrom(BranchId),
     /// See [`Remembered::left`].
-    Left(CallId, ViewNumber, Print),
+    Left(BranchId, ViewNumber, Print),
     /// These tickets are cancelled. It is about this device itself.
     Cut(Vec<TicketPrint>),
     /// The first are spared from now on, and the second no longer. It is about no device.
@@ -130,4 +130,4 @@ impl Memento {
 }
 
 /// The layout in which format 8 saved how a guest had come.
-type OldLine = ((DeviceId, [u8; 7]), Vec<DeviceId>, Vec<[u8; 7]>, Vec<(DeviceId, CallId)>, bool);
+type OldLine = ((DeviceId, [u8; 7]), Vec<DeviceId>, Vec<[u8; 7]>, Vec<(DeviceId, BranchId)>, bool);

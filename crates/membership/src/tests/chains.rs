@@ -256,7 +256,7 @@ fn past_8_mb_the_oldest_of_the_chain_goes_and_is_not_fetched_again() {
         assert!(file.len() < 11 * MB);
     }
     let mut restored = Archive::default();
-    restored.restore(view.call(), &file);
+    restored.restore(view.branch_id(), &file);
     restored.resume(&History::new(view.clone()));
     for archive in [&archive, &restored] {
         let holds = |megabytes: u32| {

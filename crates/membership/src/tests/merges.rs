@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use muster_base::{CallId, Digest, wire};
+use muster_base::{BranchId, Digest, wire};
 use muster_consensus::{Act, Heading, Legacy, SignedAct, Voucher};
 use muster_net::LinkEvent;
 
@@ -62,7 +62,8 @@ fn no_number_of_members_moves_anybody_without_a_view() {
 fn the_view_leads_every_member_to_the_relative_that_it_names() {
     let (mut room, other, ticket) = successor();
     vote_to_go(&mut room, &other, &ticket);
-    let proves = |way: &Ticket| way.call() == other.call() && way.names(other.view().unwrap());
+    let proves =
+        |way: &Ticket| way.branch_id() == other.branch_id() && way.names(other.view().unwrap());
     assert!(room.merges.iter().all(|(_, way)| proves(way)));
 }
 
@@ -78,9 +79,12 @@ fn a_laggard_that_missed_an_expulsion_does_not_follow_the_expelled() {
     room.peers = [(4, laggard)].into();
     assert!(room.restart(2, &old_disk));
     let (guide, anchor) = (identity(GUIDE).device(), Default::default());
-    let heading = Heading { to: other.call(), guide, incarnation: expelled, anchor };
-    let act =
-        SignedAct::new(before.call(), Act::Head(before.number, Some(heading)), &identity(GUIDE));
+    let heading = Heading { to: other.branch_id(), guide, incarnation: expelled, anchor };
+    let act = SignedAct::new(
+        before.branch_id(),
+        Act::Head(before.number, Some(heading)),
+        &identity(GUIDE),
+    );
     for _ in 0..6 {
         room.tell(expelled, 4, &word);
         room.tell(expelled, 4, &Message::Wish(Wish::Act(act.clone())));
@@ -99,7 +103,7 @@ fn a_heading_from_before_an_expulsion_is_void() {
     assert_eq!(room.newest().course.heading, None);
     let again = |basis| Act::Head(basis, before.course.heading);
     let applies = [before.number, room.newest().number].map(|basis| {
-        SignedAct::new(before.call(), again(basis), &identity(GUIDE)).applies(&room.newest())
+        SignedAct::new(before.branch_id(), again(basis), &identity(GUIDE)).applies(&room.newest())
     });
     assert_eq!(applies, [false, true]);
 }
@@ -118,10 +122,10 @@ fn a_vote_leads_to_no_other_call_once_the_quorum_has_gone_and_takes_no_answerers
     room.peers.retain(|peer, _| *peer == 4);
     room.advance(30_000);
 
-    let third = other.call().origin().branch(CallId([7; 16]));
-    let follows = [third, other.call()].map(|call| {
+    let third = other.branch_id().call_id().branch(BranchId([7; 16]));
+    let follows = [third, other.branch_id()].map(|branch_id| {
         let answer = Answer {
-            call,
+            branch_id,
             device: identity(1).device(),
             print: [9; 10],
             quorate: true,
@@ -160,7 +164,7 @@ fn a_merge_gives_each_member_its_own_voucher_and_nobody_the_secret() {
     room.advance(100);
     assert_eq!(sent.borrow().len(), 4);
     for (to, way, voucher) in sent.borrow().iter() {
-        assert!(way.call() == view.call() && way.secret == Default::default());
+        assert!(way.branch_id() == view.branch_id() && way.secret == Default::default());
         let fits = (0..5).filter(|peer| voucher.is_for(&identity(*peer).device()));
         assert!(view.tickets.contains(&voucher.ticket) && fits.eq([*to]));
     }
@@ -180,11 +184,13 @@ fn a_guide_that_asks_for_another_relative_leads_nobody_there_before_the_vote() {
         _ => vec![letter],
     }));
     let now = room.now;
-    room.at(GUIDE).stay(other.call());
+    room.at(GUIDE).stay(other.branch_id());
     room.at(GUIDE).head_for(now, &third, &way);
     room.advance(500);
-    let led = |room: &mut Room| room.merges.iter().filter(|it| it.1.call() == way.call()).count();
-    assert_eq!(room.newest().course.heading.unwrap().to, other.call());
+    let led = |room: &mut Room| {
+        room.merges.iter().filter(|it| it.1.branch_id() == way.branch_id()).count()
+    };
+    assert_eq!(room.newest().course.heading.unwrap().to, other.branch_id());
     assert_eq!(led(&mut room), 0);
     room.meddler = None;
     room.within(2_000, |room| led(room) >= 5);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_base::{CallId, Digest, Identity, Incarnation, Random, Time, ms, wire};
+use muster_base::{BranchId, Digest, Identity, Incarnation, Random, Time, ms, wire};
 use muster_consensus::{Claim, Request, key_package_digest};
 use muster_link::{Links, Transmit};
 use muster_net::LinkEvent;
@@ -122,7 +122,7 @@ impl Room {
 
     pub fn restart(&mut self, peer: usize, disk: &[Vec<u8>]) -> bool {
         let restored =
-            Membership::restore(self.now, who(peer), self.dice.fork(), self.call(), disk);
+            Membership::restore(self.now, who(peer), self.dice.fork(), self.branch_id(), disk);
         restored.map(|restored| self.add(peer, restored)).is_some()
     }
 
@@ -146,8 +146,8 @@ impl Room {
         self.at(peer).links().incarnation()
     }
 
-    pub fn call(&self) -> CallId {
-        self.newest().call()
+    pub fn branch_id(&self) -> BranchId {
+        self.newest().branch_id()
     }
 
     pub fn newest(&self) -> Arc<View> {
@@ -163,7 +163,7 @@ impl Room {
 
     /// Sends `to` a knock from outside, from one of many `sockets`.
     pub fn knock(&mut self, socket: usize, to: usize, payload: &[u8]) {
-        self.outsider.knock(self.now, self.call(), address(to), payload);
+        self.outsider.knock(self.now, self.branch_id(), address(to), payload);
         // One that is repeated may leave in slices.
         let knock = std::iter::from_fn(|| self.outsider.poll_transmit(self.now));
         self.datagrams.extend(knock.map(|datagram| (OUTSIDE + socket, datagram)));
@@ -185,7 +185,7 @@ impl Room {
             key_package,
             purpose: muster_consensus::Purpose::Return,
         };
-        let request = Arc::new(Request::new(self.call(), claim, &identity, None));
+        let request = Arc::new(Request::new(self.branch_id(), claim, &identity, None));
         let application = Application::new(request, ByteBuf::from([0]));
         (incarnation, wire::encode(&Some(application)))
     }

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use muster_base::{CallId, DeviceId, Incarnation, Random};
+use muster_base::{BranchId, DeviceId, Incarnation, Random};
 
 use super::{dice, mangle};
 use crate::ticket::TicketSecret;
@@ -18,7 +18,7 @@ fn any_ticket(dice: &mut Random) -> Ticket {
     let issued = ViewNumber(u32::from_le_bytes(dice.bytes()) >> dice.below(32));
     let issuer = (DeviceId(dice.bytes()), Incarnation(dice.bytes()));
     Ticket::new(
-        CallId(dice.bytes()),
+        BranchId(dice.bytes()),
         TicketSecret::new(dice),
         issuer,
         (issued, dice.bytes()),
@@ -98,7 +98,7 @@ fn a_key_that_begins_like_the_issuers_is_not_the_issuer() {
     like.0[31] = 8;
     let holder = (issuer, Incarnation(dice.bytes()));
     let secret = TicketSecret::new(&mut dice);
-    let ticket = Ticket::new(CallId([1; 16]), secret, holder, Default::default(), []);
+    let ticket = Ticket::new(BranchId([1; 16]), secret, holder, Default::default(), []);
     assert!(ticket.is_by(&issuer) && !ticket.is_by(&like));
     assert!(!ticket.counterfeit(&mut dice).is_by(&issuer), "a match serves one secret only");
 }

@@ -91,7 +91,7 @@ impl Stretch {
     pub fn until_bar_of(&self, archive: &Archive, device: &DeviceId) -> Option<Self> {
         let end = self.steps.iter().position(|it| it.step.expelled().any(|it| it == *device))?;
         let steps = self.steps[..=end].to_vec();
-        let start = archive.closed(self.charter.call).zip(self.after.0.checked_sub(1));
+        let start = archive.closed(self.charter.branch_id).zip(self.after.0.checked_sub(1));
         let start = start.and_then(|(pages, before)| pages.read(ViewNumber(before), 1));
         let mut has_place =
             start.map(|it| it.view().seat(device).is_some() || it.view().dropped(device));
@@ -116,7 +116,7 @@ impl Stretch {
 
     /// Part of the way from view `have` to where it begins.
     pub fn approach(&self, archive: &Archive, have: ViewNumber) -> Option<Stage> {
-        let views = archive.closed(self.charter.call)?.read(have, FAR_VIEWS)?;
+        let views = archive.closed(self.charter.branch_id)?.read(have, FAR_VIEWS)?;
         let legs = views.plan(&[], views.at(have)?, None, self.after.min(views.view().number));
         (!legs.is_empty()).then_some(Stage { legs, deed: None })
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Time, ms};
+use muster_base::{BranchId, DeviceId, Time, ms};
 
 use crate::tuning::REPEAT_EVERY;
 use crate::{MAX_MEMBERS, View};
@@ -53,7 +53,7 @@ impl Tracker {
         &mut self,
         now: Time,
         round_trip: Duration,
-        (answerer, branch): (DeviceId, CallId),
+        (answerer, branch): (DeviceId, BranchId),
     ) -> Progress {
         let (asked_at, asked) = &mut self.asked;
         let rest = match asked.contains(&answerer) || asked.len() >= MAX_MEMBERS {
@@ -61,7 +61,7 @@ impl Tracker {
             true if now < self.patient_until => 2 * REPEAT_EVERY,
             true => PATIENCE,
         };
-        let is_first = |view: &Arc<View>| view.call() == branch && view.number.0 == 1;
+        let is_first = |view: &Arc<View>| view.branch_id() == branch && view.number.0 == 1;
         if let Some(first) = self.reached.clone().filter(is_first) {
             self.patient_until = now + patience(round_trip);
             Progress::Arrived(first)

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Name, Random, Signature};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Name, Random, Signature};
 use muster_consensus::{
     Act, Charter, Claim, Closing, Content, Mandate, Memory, Question, Request, RollEntry, Seat,
     SeatKey, SignedAct, SignedClosing, Signer, SignerSeat, Step, View, ViewNumber, Voter, Voucher,
@@ -12,7 +12,7 @@ use muster_consensus::{
 pub const MOST: usize = 4;
 /// The life of a device's twin.
 pub const TWIN: u8 = 7;
-const CALL: CallId = CallId([1; 16]);
+const CALL: BranchId = BranchId([1; 16]);
 
 /// A life of each device: how often it has restarted, or [`TWIN`].
 pub type Lives = [u8; MOST];
@@ -58,7 +58,7 @@ impl Papers {
     pub fn new(members: usize, change: Change) -> Self {
         let devices: Vec<_> = (0..=MOST as u8).map(|it| Identity::from_seed(&[it; 32])).collect();
         let charter = Charter {
-            call: CALL,
+            branch_id: CALL,
             name: name(),
             ask: false,
             rung: false,

@@ -2,19 +2,19 @@
 
 use tracing::info;
 
-use crate::{Action, CallId, Event};
+use crate::{Action, BranchId, Event};
 
 pub(super) fn action(action: &Action) {
     match action {
-        Action::Event(call, it) => event(*call, it),
-        Action::Forget(call) => info!(branch = format_args!("{call:.4}"), "forgotten"),
+        Action::Event(branch_id, it) => event(*branch_id, it),
+        Action::Forget(branch_id) => info!(branch = format_args!("{branch_id:.4}"), "forgotten"),
         Action::TryDisk => info!("a test write"),
         _ => {}
     }
 }
 
-fn event(call: CallId, event: &Event) {
-    let branch = format_args!("{call:.4}");
+fn event(branch_id: BranchId, event: &Event) {
+    let branch = format_args!("{branch_id:.4}");
     match event {
         Event::View(view) => info!(branch, view = view.number.0, "on disk"),
         Event::Phase(phase) => info!(branch, ?phase),

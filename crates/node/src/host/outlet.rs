@@ -37,9 +37,9 @@ impl Outlet<'_> {
             }
             super::explain::action(&action);
             let write = match action {
-                Action::Save(call, write) => DiskJob::Save(call, write),
-                Action::Forget(call) => DiskJob::Forget(call),
-                Action::Archive(call, pages) => DiskJob::Archive(call, pages),
+                Action::Save(branch_id, write) => DiskJob::Save(branch_id, write),
+                Action::Forget(branch_id) => DiskJob::Forget(branch_id),
+                Action::Archive(branch_id, pages) => DiskJob::Archive(branch_id, pages),
                 Action::Keep(notices) => DiskJob::Keep(notices),
                 Action::TryDisk => DiskJob::TryDisk,
                 Action::SaveNotes(write) => DiskJob::SaveNotes(write),

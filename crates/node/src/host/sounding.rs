@@ -16,7 +16,7 @@ use super::groups::SendFrom;
 use super::lan::Lan;
 use super::node::open_anywhere;
 use super::tcp::{DialId, News, StreamId, Tcp, addresses_of};
-use crate::{Action, CallId, Context, Machine, System, fresh_random, interfaces, now};
+use crate::{Action, BranchId, Context, Machine, System, fresh_random, interfaces, now};
 
 /// Long enough for a second query, which a peer that has just answered another waits for.
 const LOOK_FOR: Duration = ms(1_500);
@@ -62,7 +62,7 @@ pub fn look_around(bound: IpAddr) -> io::Result<Vec<(SocketAddr, bool)>> {
 /// is sent long hails too. Where a call is given it knocks, without asking for a seat.
 pub fn sound_out(
     from: Option<IpAddr>,
-    targets: &[(SocketAddr, Option<CallId>)],
+    targets: &[(SocketAddr, Option<BranchId>)],
 ) -> io::Result<Vec<Sounding>> {
     let open = |ip| System.bind((ip, 0).into());
     let (mut socket, mut sleeper) = from.map_or_else(|| open_anywhere(open), open)?.start()?;
@@ -89,9 +89,12 @@ pub fn sound_out(
     let sent_at = |turn: u8| began + TRY_EVERY * turn.into();
     for turn in 0..TRIES {
         let mut batch = Vec::new();
-        for (at, (to, call)) in targets.iter().enumerate().filter(|(at, _)| is_open(&found, *at)) {
+        for (at, (to, branch_id)) in
+            targets.iter().enumerate().filter(|(at, _)| is_open(&found, *at))
+        {
             batch.push(hail(at, turn).send(*to));
-            call.inspect(|call| links.knock(now(), *call, *to, &Membership::enquiry()));
+            branch_id
+                .inspect(|branch_id| links.knock(now(), *branch_id, *to, &Membership::enquiry()));
         }
         batch.extend(std::iter::from_fn(|| links.poll_transmit(now())));
         socket.send(now(), &mut batch);

@@ -71,11 +71,11 @@ impl<D: Disk, A: App> Writer<D, A> {
     /// What it leaves undone, [`Self::catch_up`] finishes or reports.
     fn begin(&mut self, job: Job) -> Option<Receipt> {
         match job {
-            Job::Store(DiskJob::Save(call, write)) => {
-                let result = self.store.save(call, &write);
+            Job::Store(DiskJob::Save(branch_id, write)) => {
+                let result = self.store.save(branch_id, &write);
                 self.driver.post(move |app, cx| {
-                    app.handle_saved(cx, call, &result);
-                    cx.peer.handle_saved(cx.now, call, result.is_ok());
+                    app.handle_saved(cx, branch_id, &result);
+                    cx.peer.handle_saved(cx.now, branch_id, result.is_ok());
                 });
             }
             Job::Store(DiskJob::SaveNotes(write)) => {
@@ -94,9 +94,11 @@ impl<D: Disk, A: App> Writer<D, A> {
                 self.driver.post(move |_, cx| cx.peer.handle_disk_tried(written));
             }
             // Other members hand on what is lost.
-            Job::Store(DiskJob::Archive(call, pages)) => _ = self.store.archive(call, &pages),
+            Job::Store(DiskJob::Archive(branch_id, pages)) => {
+                _ = self.store.archive(branch_id, &pages)
+            }
             Job::Store(DiskJob::Keep(kept)) => _ = self.store.keep(&kept),
-            Job::Store(DiskJob::Forget(call)) => _ = self.store.forget(call),
+            Job::Store(DiskJob::Forget(branch_id)) => _ = self.store.forget(branch_id),
             Job::Chore(name, chore) => _ = self.chores.insert(name, chore),
             Job::Confirm(receipt) => return Some(receipt),
             Job::ConfirmStore(receipt) => receipt(&self.store.catch_up()),

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Incarnation, Time};
+use muster_base::{BranchId, DeviceId, Incarnation, Time};
 use muster_media::{Earshot, RUNGS, Stretch, Unable};
 use muster_membership::{KeyEvent, Name, Seat, View, ViewNumber};
 use muster_net::Site;
@@ -35,7 +35,7 @@ pub(super) struct Audience {
     /// The newest view whose key may be in use.
     view: Option<Arc<View>>,
     /// The call whose microphone it hears.
-    hears: Option<CallId>,
+    hears: Option<BranchId>,
     /// Since when.
     pub since: Time,
     mark: Time,
@@ -47,22 +47,22 @@ pub(super) struct Audience {
 
 impl Peer {
     /// Whether the call puts each newcomer to a vote. That is known before it has given a seat back.
-    pub fn asks(&self, call: CallId) -> bool {
-        let view = self.calls.branch(call).and_then(|it| it.membership.view());
+    pub fn asks(&self, branch_id: BranchId) -> bool {
+        let view = self.calls.branch(branch_id).and_then(|it| it.membership.view());
         view.is_some_and(|view| view.charter.ask)
     }
 
     /// Says whether anybody or anything here can hear the call. At first they can.
-    pub fn set_listening(&mut self, call: CallId, listening: bool) {
-        let playing = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+    pub fn set_listening(&mut self, branch_id: BranchId, listening: bool) {
+        let playing = self.calls.branches_mut().filter(|held| held.heard_as() == Some(branch_id));
         playing.for_each(|held| held.listening = listening);
     }
 
-    /// Who plays what is spoken in `call`, with a name if a view has one. They may be outside its
+    /// Who plays what is spoken in `branch_id`, with a name if a view has one. They may be outside its
     /// list: dropped with us, or still in a call that we have only just left.
-    pub fn listeners(&self, now: Time, call: CallId) -> BTreeMap<DeviceId, Option<Name>> {
+    pub fn listeners(&self, now: Time, branch_id: BranchId) -> BTreeMap<DeviceId, Option<Name>> {
         let mut listeners = BTreeMap::new();
-        for (held, earshot) in self.earshots(now, call) {
+        for (held, earshot) in self.earshots(now, branch_id) {
             for device in earshot.following {
                 let name = held.membership.view().and_then(|view| {
                     let seated = view.seat(&device).map(|seat| &seat.name);
@@ -76,18 +76,20 @@ impl Peer {
 
     /// Whether `view` is the one that gives this life of the device its seat, and so has only just been made.
     pub fn is_seated_by(&self, view: &crate::View) -> bool {
-        let me = self.calls.branch(view.call()).map(|it| (self.device(), it.links.incarnation()));
+        let me =
+            self.calls.branch(view.branch_id()).map(|it| (self.device(), it.links.incarnation()));
         me.and_then(|me| view.seat_of(me)).is_some_and(|seat| seat.since == view.number)
     }
 
     /// The incarnation of the speaker's newest seat in any branch of the call. This device knows its
     /// own sooner, since it is on the air before that seat is chosen.
-    pub fn voice_of(&self, call: CallId, speaker: &DeviceId) -> Option<Incarnation> {
-        let relatives = self.calls.branches().filter(|held| held.id().origin() == call.origin());
+    pub fn voice_of(&self, branch_id: BranchId, speaker: &DeviceId) -> Option<Incarnation> {
+        let relatives =
+            self.calls.branches().filter(|held| held.id().call_id() == branch_id.call_id());
         let voices = relatives.filter_map(|held| {
             let view = held.membership.view()?;
             let seated = view.seat(speaker).map(|seat| seat.incarnation);
-            let is_own = *speaker == self.device() && (seated.is_some() || held.id() == call);
+            let is_own = *speaker == self.device() && (seated.is_some() || held.id() == branch_id);
             Some((
                 view.charter.ancestors.len(),
                 if is_own { held.links.incarnation() } else { seated? },
@@ -96,67 +98,67 @@ impl Peer {
         voices.max_by_key(|(depth, _)| *depth).map(|(_, voice)| voice)
     }
 
-    /// Who has come back from a restart since that time, to a branch that carries `call` and has not seated it anew.
-    pub fn restarted_since(&self, call: CallId, since: Time) -> Vec<DeviceId> {
-        let speaking = self.calls.branches().filter(|held| held.heard_as() == Some(call));
+    /// Who has come back from a restart since that time, to a branch that carries `branch_id` and has not seated it anew.
+    pub fn restarted_since(&self, branch_id: BranchId, since: Time) -> Vec<DeviceId> {
+        let speaking = self.calls.branches().filter(|held| held.heard_as() == Some(branch_id));
         speaking.flat_map(|held| held.membership.restarted_since(since)).collect()
     }
 
     /// How many [listeners](Self::listeners) get the frames that are going out, if any are.
-    pub(super) fn heard_by(&self, now: Time, call: CallId) -> Option<usize> {
-        let sending = self.earshots(now, call).filter(|(_, it)| it.heard_by.is_some());
+    pub(super) fn heard_by(&self, now: Time, branch_id: BranchId) -> Option<usize> {
+        let sending = self.earshots(now, branch_id).filter(|(_, it)| it.heard_by.is_some());
         let each = sending.map(|(_, it)| BTreeSet::from_iter(it.following));
         each.reduce(|all, more| &all | &more).map(|all| all.len())
     }
 
-    fn earshots(&self, now: Time, call: CallId) -> impl Iterator<Item = (&Branch, Earshot)> {
-        let carrying = self.calls.branches().filter(move |held| held.heard_as() == Some(call));
+    fn earshots(&self, now: Time, branch_id: BranchId) -> impl Iterator<Item = (&Branch, Earshot)> {
+        let carrying = self.calls.branches().filter(move |held| held.heard_as() == Some(branch_id));
         let carrying = carrying.filter(|held| held.carries_talk());
         carrying.map(move |held| (held, held.media.hearing(now, &held.links)))
     }
 
     /// The members who are known to be unable to follow the call.
-    pub fn not_following(&self, now: Time, call: CallId) -> Vec<DeviceId> {
-        let listeners = self.listeners(now, call);
-        let Some(call) = self.calls.branch(call) else { return Vec::new() };
+    pub fn not_following(&self, now: Time, branch_id: BranchId) -> Vec<DeviceId> {
+        let listeners = self.listeners(now, branch_id);
+        let Some(call) = self.calls.branch(branch_id) else { return Vec::new() };
         let mut deaf = Vec::from_iter(call.media.hearing(now, &call.links).not_following());
         deaf.retain(|device| !listeners.contains_key(device));
         deaf.extend((!call.listening).then(|| self.who.identity.device()));
         deaf
     }
 
-    /// Everybody whom what is spoken in `call` is sent to, and why it would be in vain if it would.
-    pub fn audience(&self, now: Time, call: CallId) -> BTreeMap<DeviceId, Option<Unable>> {
+    /// Everybody whom what is spoken in `branch_id` is sent to, and why it would be in vain if it would.
+    pub fn audience(&self, now: Time, branch_id: BranchId) -> BTreeMap<DeviceId, Option<Unable>> {
         let mut all = BTreeMap::new();
-        for (_, Earshot { following, unable, .. }) in self.earshots(now, call) {
+        for (_, Earshot { following, unable, .. }) in self.earshots(now, branch_id) {
             unable.into_iter().for_each(|(device, why)| _ = all.entry(device).or_insert(Some(why)));
             all.extend(following.into_iter().map(|device| (device, None)));
         }
         all
     }
 
-    /// Whether this device's own link to `device` has just worked both ways, in a branch that carries `call`.
-    pub fn is_linked(&self, now: Time, call: CallId, device: &DeviceId) -> bool {
-        let speaking = self.calls.branches().filter(|held| held.heard_as() == Some(call));
+    /// Whether this device's own link to `device` has just worked both ways, in a branch that carries `branch_id`.
+    pub fn is_linked(&self, now: Time, branch_id: BranchId, device: &DeviceId) -> bool {
+        let speaking = self.calls.branches().filter(|held| held.heard_as() == Some(branch_id));
         let mut touched = speaking.filter_map(|held| {
             held.links.health(&held.membership.view()?.seat(device)?.incarnation)?.in_touch_at
         });
         touched.any(|at| now - at < LINKED_FOR)
     }
 
-    /// The listeners who have just said that they play all that is spoken in `call`. Only [`Self::ask_who_missed`] asks them.
-    pub fn vouchers(&self, now: Time, call: CallId) -> BTreeSet<DeviceId> {
-        self.earshots(now, call).flat_map(|(_, it)| it.vouching).collect()
+    /// The listeners who have just said that they play all that is spoken in `branch_id`. Only [`Self::ask_who_missed`] asks them.
+    pub fn vouchers(&self, now: Time, branch_id: BranchId) -> BTreeSet<DeviceId> {
+        self.earshots(now, branch_id).flat_map(|(_, it)| it.vouching).collect()
     }
 
     /// What [`Self::set_listening`] last said.
-    pub fn is_listening(&self, call: CallId) -> bool {
-        self.calls.branch(call).is_none_or(|held| held.listening)
+    pub fn is_listening(&self, branch_id: BranchId) -> bool {
+        self.calls.branch(branch_id).is_none_or(|held| held.listening)
     }
 
-    /// The members of `call` who are known to be at another site than this device.
-    pub fn sites(&self, call: CallId) -> BTreeMap<DeviceId, Site> {
-        let Some(Branch { membership, links, .. }) = self.calls.branch(call) else {
+    /// The members of `branch_id` who are known to be at another site than this device.
+    pub fn sites(&self, branch_id: BranchId) -> BTreeMap<DeviceId, Site> {
+        let Some(Branch { membership, links, .. }) = self.calls.branch(branch_id) else {
             return BTreeMap::new();
         };
         let seats = membership.view().into_iter().flat_map(|view| &view.seats);
@@ -166,29 +168,29 @@ impl Peer {
         sites.filter(|(_, site)| Some(*site) != links.site() && !is_drawn(*site)).collect()
     }
 
-    /// What was spoken in `call` in the last few seconds, and who has given a receipt for it.
-    pub fn stretches(&self, call: CallId) -> impl Iterator<Item = (CallId, &Stretch)> {
-        let speaking = self.calls.branches().filter(move |held| held.heard_as() == Some(call));
+    /// What was spoken in `branch_id` in the last few seconds, and who has given a receipt for it.
+    pub fn stretches(&self, branch_id: BranchId) -> impl Iterator<Item = (BranchId, &Stretch)> {
+        let speaking = self.calls.branches().filter(move |held| held.heard_as() == Some(branch_id));
         speaking.flat_map(|held| held.media.stretches().map(|it| (held.id(), it)))
     }
 
-    /// Who has newly said that it lost words of `call` though it counted as a listener, each with one
+    /// Who has newly said that it lost words of `branch_id` though it counted as a listener, each with one
     /// of those frames. Listeners are asked only by this: call it four times a second, until 5 s after
     /// the last frame.
-    pub fn ask_who_missed(&mut self, now: Time, call: CallId) -> Vec<(DeviceId, u32)> {
-        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+    pub fn ask_who_missed(&mut self, now: Time, branch_id: BranchId) -> Vec<(DeviceId, u32)> {
+        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(branch_id));
         speaking.flat_map(|held| held.media.ask_who_missed(now, &mut held.links)).collect()
     }
 
     /// Has that ask about the frames so far as if the talk had ended. Else it may wait for 10 s more.
-    pub fn ask_soon(&mut self, call: CallId) {
-        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+    pub fn ask_soon(&mut self, branch_id: BranchId) {
+        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(branch_id));
         speaking.for_each(|held| held.media.ask_soon());
     }
 
     /// The gateways that have newly said that talk of ours waits for their radios, each with one of its frames.
-    pub fn take_waiting(&mut self, call: CallId) -> Vec<(DeviceId, u32)> {
-        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+    pub fn take_waiting(&mut self, branch_id: BranchId) -> Vec<(DeviceId, u32)> {
+        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(branch_id));
         speaking.flat_map(|held| held.media.take_waiting()).collect()
     }
 
@@ -197,28 +199,28 @@ impl Peer {
     pub fn tell_unaired(
         &mut self,
         now: Time,
-        call: CallId,
+        branch_id: BranchId,
         speaker: &DeviceId,
         frame: u32,
         are_lost: bool,
     ) {
-        for held in self.calls.branches_mut().filter(|held| held.heard_as() == Some(call)) {
+        for held in self.calls.branches_mut().filter(|held| held.heard_as() == Some(branch_id)) {
             held.media.tell_unaired(now, &mut held.links, speaker, frame, are_lost);
         }
     }
 
-    /// Which of [`RUNGS`] the network has room for in `call`: the bytes that the next frame of speech
+    /// Which of [`RUNGS`] the network has room for in `branch_id`: the bytes that the next frame of speech
     /// should have. Whoever asks must do so for every frame, and is held back only on the lowest.
-    pub fn rung(&mut self, now: Time, call: CallId) -> usize {
-        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+    pub fn rung(&mut self, now: Time, branch_id: BranchId) -> usize {
+        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(branch_id));
         speaking.map(|held| held.media.rung(now, &held.links)).min().unwrap_or(RUNGS[0])
     }
 
     /// Says whether what is spoken from now on is an urgent press. That displaces ordinary talk
     /// where not all fit, and every listener gets [`crate::Event::Urgent`]. A press lasts, through
     /// pauses and moves, until this is called with `false`.
-    pub fn set_urgent(&mut self, call: CallId, urgent: bool) {
-        let speaks = |held: &Branch| held.heard_as() == Some(call);
+    pub fn set_urgent(&mut self, branch_id: BranchId, urgent: bool) {
+        let speaks = |held: &Branch| held.heard_as() == Some(branch_id);
         let press =
             self.calls.branches().filter(|it| speaks(it)).filter_map(|it| it.media.press()).min();
         for held in self.calls.branches_mut().filter(|held| speaks(held)) {
@@ -268,7 +270,7 @@ impl Audience {
     }
 
     /// Notes whose microphone it hears. To another call's, all its seats are new.
-    pub fn follow(&mut self, now: Time, hears: Option<CallId>) {
+    pub fn follow(&mut self, now: Time, hears: Option<BranchId>) {
         if std::mem::replace(&mut self.hears, hears) != hears {
             (self.since, self.mark, self.gains) = (now, now, [(now, ViewNumber::default())].into());
         }

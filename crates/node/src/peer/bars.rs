@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId};
+use muster_base::{BranchId, DeviceId};
 use muster_membership::{Event, Memento, Poll, Seat};
 
 use super::{Branch, Peer};
@@ -10,22 +10,22 @@ use super::{Branch, Peer};
 impl Peer {
     /// The members of a call who were expelled from an earlier one, or voted out. They cannot hear
     /// what [`Self::speak`] sends.
-    pub fn barred_listeners(&self, call: CallId) -> Vec<Arc<Seat>> {
-        let Some(held) = self.calls.branch(call).map(|it| &it.membership) else {
+    pub fn barred_listeners(&self, branch_id: BranchId) -> Vec<Arc<Seat>> {
+        let Some(held) = self.calls.branch(branch_id).map(|it| &it.membership) else {
             return Vec::new();
         };
         held.barred_listeners().filter_map(|device| held.view()?.seat(&device).cloned()).collect()
     }
 
-    /// Whether this device answers that question of `call` without asking its person.
-    pub fn answers_unasked(&self, call: CallId, poll: &Poll) -> bool {
-        self.calls.branch(call).is_some_and(|it| it.membership.answers_unasked(poll))
+    /// Whether this device answers that question of `branch_id` without asking its person.
+    pub fn answers_unasked(&self, branch_id: BranchId, poll: &Poll) -> bool {
+        self.calls.branch(branch_id).is_some_and(|it| it.membership.answers_unasked(poll))
     }
 
     /// Notes what `event` says of the bars of the call's channel.
-    pub(super) fn follow_bars(&mut self, call: CallId, event: &Event) {
+    pub(super) fn follow_bars(&mut self, branch_id: BranchId, event: &Event) {
         if let Event::Committed(passage) = event {
-            self.keep_bars(call, &passage.view.barred, false);
+            self.keep_bars(branch_id, &passage.view.barred, false);
         }
     }
 
@@ -48,7 +48,7 @@ impl Peer {
         for (id, devices, condemnation) in news {
             self.keep_bars(id, &devices, condemnation == Some(false));
             let is_certified =
-                |it: &&mut Branch| condemnation.is_none() && it.id().origin() == id.origin();
+                |it: &&mut Branch| condemnation.is_none() && it.id().call_id() == id.call_id();
             let relatives = self.calls.branches_mut().filter(is_certified);
             relatives.for_each(|it| it.membership.confirm_bars(&devices));
         }
@@ -61,16 +61,16 @@ impl Peer {
     }
 
     /// See [`muster_membership::Membership::clear_suspects`].
-    pub(super) fn clear_suspects(&mut self, call: CallId, test: impl Fn(&DeviceId) -> bool) {
-        let carrying = self.calls.branches_mut().filter(|it| it.heard_as() == Some(call));
+    pub(super) fn clear_suspects(&mut self, branch_id: BranchId, test: impl Fn(&DeviceId) -> bool) {
+        let carrying = self.calls.branches_mut().filter(|it| it.heard_as() == Some(branch_id));
         carrying.for_each(|it| it.membership.clear_suspects(&test));
     }
 
-    pub(super) fn keep_bars(&mut self, call: CallId, devices: &[DeviceId], lifted: bool) {
-        let Some(held) = self.calls.branch(call).map(|it| &it.membership) else { return };
+    pub(super) fn keep_bars(&mut self, branch_id: BranchId, devices: &[DeviceId], lifted: bool) {
+        let Some(held) = self.calls.branch(branch_id).map(|it| &it.membership) else { return };
         let memento = |device: &DeviceId| {
             let mut relatives =
-                self.calls.branches().filter(|it| it.id().origin() == call.origin());
+                self.calls.branches().filter(|it| it.id().call_id() == branch_id.call_id());
             if lifted {
                 Some(Memento::Lifted)
             } else if relatives.any(|it| it.membership.has_gone_along(device)) {

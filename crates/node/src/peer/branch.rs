@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Incarnation, Random, Time, ms};
+use muster_base::{BranchId, DeviceId, Incarnation, Random, Time, ms};
 use muster_link::Links;
 use muster_media::{Frame, Media, MediaEvent};
 use muster_membership::{
@@ -36,7 +36,7 @@ pub(super) struct Branch {
     /// What membership has found, for the call to act on.
     leads: VecDeque<Lead>,
     /// Its successor, if the peer has been past that one's first view and is there no longer.
-    pub outlived: Option<CallId>,
+    pub outlived: Option<BranchId>,
     /// The person has founded another since they were in it, and so no longer asks to return.
     pub is_forsaken: bool,
     /// They have been told that it has ended. It is held only for its vote.
@@ -77,7 +77,7 @@ pub(super) enum Role {
     Tried(Option<Arc<View>>),
     /// They have moved on. If the peer tries to go back, it is tried as it is.
     Left {
-        successor: CallId,
+        successor: BranchId,
         /// When, and the successor's view then.
         since: (Time, ViewNumber),
         /// Whether votes alone lead from here to the successor, so that the others may follow.
@@ -131,8 +131,8 @@ impl Branch {
         }
     }
 
-    pub fn id(&self) -> CallId {
-        self.membership.call()
+    pub fn id(&self) -> BranchId {
+        self.membership.branch_id()
     }
 
     /// Has the membership do something for which it needs the links.
@@ -140,7 +140,7 @@ impl Branch {
         act(&mut self.membership, &mut self.links)
     }
 
-    pub fn poll_lead(&mut self) -> Option<(CallId, Lead)> {
+    pub fn poll_lead(&mut self) -> Option<(BranchId, Lead)> {
         Some((self.id(), self.leads.pop_front()?))
     }
 
@@ -161,7 +161,7 @@ impl Branch {
     }
 
     /// The branch whose audio this one carries, as the application knows it.
-    pub fn heard_as(&self) -> Option<CallId> {
+    pub fn heard_as(&self) -> Option<BranchId> {
         match self.role {
             Role::Own => Some(self.id()),
             Role::Tried(_) => None,
@@ -346,7 +346,7 @@ impl Branch {
 
     fn tell_held(&mut self, held: bool, actions: &mut VecDeque<Action>) {
         self.held = held;
-        actions.extend(self.heard_as().map(|call| Action::Event(call, Event::Held(held))))
+        actions.extend(self.heard_as().map(|branch_id| Action::Event(branch_id, Event::Held(held))))
     }
 
     fn handle_media(
@@ -359,13 +359,17 @@ impl Branch {
         match event {
             MediaEvent::Play(speaker, frame, life) => {
                 let repeats = |life| shared.overlap.repeats(now, (speaker, life), frame.sequence);
-                let call = self.line().heard_in(&speaker).filter(|_| !life.is_some_and(repeats));
-                actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
+                let branch_id =
+                    self.line().heard_in(&speaker).filter(|_| !life.is_some_and(repeats));
+                actions.extend(branch_id.map(|branch_id| Action::Play(branch_id, speaker, frame)));
             }
             MediaEvent::Held(held) => self.tell_held(held, actions),
             MediaEvent::Urgent(speaker, first) => {
-                let call = self.line().heard_in(&speaker);
-                actions.extend(call.map(|call| Action::Event(call, Event::Urgent(speaker, first))));
+                let branch_id = self.line().heard_in(&speaker);
+                actions.extend(
+                    branch_id
+                        .map(|branch_id| Action::Event(branch_id, Event::Urgent(speaker, first))),
+                );
             }
             MediaEvent::Behind(peer, view) => self.membership.handle_sign(peer, view),
             MediaEvent::Secret(view, hash, secret) => actions

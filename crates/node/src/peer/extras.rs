@@ -4,7 +4,7 @@
 //! Each is one datagram, sealed for one [`Contact`], and nothing repeats it. So none is ever on its
 //! way to somebody who has been shut out since.
 
-use muster_base::{CallId, DeviceId, Incarnation, Time, wire};
+use muster_base::{BranchId, DeviceId, Incarnation, Time, wire};
 use muster_net::{Delivery, Net};
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,7 @@ pub struct Contact {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Way {
     /// It has a seat in this call of ours. It may be a guest.
-    Seat(CallId, Incarnation),
+    Seat(BranchId, Incarnation),
     /// It is an introducer of ours, in the session with this id. It has a card of our organisation.
     Introducer([u8; 8]),
     /// We are its introducer, likewise.
@@ -57,13 +57,15 @@ impl Peer {
             return false;
         }
         let extra = Extra { kind, bytes };
-        let Way::Seat(call, incarnation) = to.way else {
+        let Way::Seat(branch_id, incarnation) = to.way else {
             let introducing = self.introducing.as_deref_mut();
             let sealed = introducing.and_then(|it| it.seal_extra(now, to, extra, &self.notices));
             return sealed.map(|it| self.actions.push_back(super::Action::Send(it))).is_some();
         };
-        let call =
-            self.calls.branch_mut(call).filter(|it| it.contact(&incarnation, kind) == Some(*to));
+        let call = self
+            .calls
+            .branch_mut(branch_id)
+            .filter(|it| it.contact(&incarnation, kind) == Some(*to));
         let message = wire::encode(&(TAG, extra));
         call.map(|it| Net::send(&mut it.links, now, &[incarnation], Delivery::Once, &message))
             .is_some()

@@ -25,7 +25,7 @@ struct Site {
     dice: Random,
     authority: Authority,
     peers: Vec<Peer>,
-    disks: [BTreeMap<CallId, Vec<Vec<u8>>>; PEERS],
+    disks: [BTreeMap<BranchId, Vec<Vec<u8>>>; PEERS],
     /// Datagrams pass only between those on the same side.
     sides: [usize; PEERS],
     flying: Vec<(usize, Transmit)>,
@@ -79,7 +79,8 @@ impl Site {
         });
         peer.set_place(Place::new([at]));
         peer.set_nearby((0..PEERS).map(address).collect());
-        self.disks[at].retain(|call, entries| peer.restore(self.now, *call, entries).is_ok());
+        self.disks[at]
+            .retain(|branch_id, entries| peer.restore(self.now, *branch_id, entries).is_ok());
         peer
     }
 
@@ -88,17 +89,17 @@ impl Site {
         let (now, [who, other]) = (self.now, [(); 2].map(|()| self.dice.below(PEERS)));
         let [ours, theirs] = [who, other].map(|peer| {
             let calls = self.peers[peer].status(now);
-            calls.get(self.dice.below(calls.len().max(1))).map(|status| status.call)
+            calls.get(self.dice.below(calls.len().max(1))).map(|status| status.branch_id)
         });
-        let ticket = theirs.and_then(|call| self.peers[other].invite(now, call).ok());
+        let ticket = theirs.and_then(|branch_id| self.peers[other].invite(now, branch_id).ok());
         let (subject, peer) = (self.peers[other].who.identity.device(), &mut self.peers[who]);
         match (self.dice.below(16), ours, ticket) {
             (0..=3, _, Some(ticket)) => _ = peer.join(now, &ticket),
             (4, ..) => _ = peer.join_channel(now, &"ops".parse().unwrap(), Opening::WithCompany),
-            (5, Some(call), _) => _ = peer.leave(now, call),
-            (6, Some(call), _) => _ = peer.expel(now, call, subject),
-            (7, Some(call), _) => _ = peer.cancel_tickets(now, call),
-            (8..=10, Some(call), _) => _ = peer.regroup(now, call),
+            (5, Some(branch_id), _) => _ = peer.leave(now, branch_id),
+            (6, Some(branch_id), _) => _ = peer.expel(now, branch_id, subject),
+            (7, Some(branch_id), _) => _ = peer.cancel_tickets(now, branch_id),
+            (8..=10, Some(branch_id), _) => _ = peer.regroup(now, branch_id),
             (11, ..) => _ = peer.ring(now, name(other)),
             (12, ..) => self.peers[who] = self.boot(who),
             (13, ..) => self.sides = [(); PEERS].map(|()| self.dice.below(2)),
@@ -107,9 +108,12 @@ impl Site {
         for peer in &mut self.peers {
             _ = peer.answer(now);
             for status in peer.status(now) {
-                status.polls.iter().for_each(|poll| _ = peer.vote(now, status.call, poll.id, true));
+                status
+                    .polls
+                    .iter()
+                    .for_each(|poll| _ = peer.vote(now, status.branch_id, poll.id, true));
                 // Every message that holds only a ticket, for any call: this one, too.
-                if let Ok(ticket) = peer.invite(now, status.call) {
+                if let Ok(ticket) = peer.invite(now, status.branch_id) {
                     let message = |kind| [vec![kind], wire::encode(&ticket)].concat();
                     // A `Merge` ends in a voucher, or the lack of one.
                     let both = |kind| [message(kind), [message(kind), vec![0]].concat()];
@@ -146,21 +150,21 @@ impl Site {
         let frame = Frame { sequence: (now.as_micros() / 20_000) as _, payload: vec![1; 40] };
         peer.status(now)
             .iter()
-            .for_each(|status| peer.speak(now, status.call, &frame, now).unwrap());
+            .for_each(|status| peer.speak(now, status.branch_id, &frame, now).unwrap());
         for _ in 0..100_000 {
             match peer.poll_action(now) {
                 None => return,
                 Some(Action::Send(transmit)) => self.flying.push((at, transmit)),
-                Some(Action::Save(call, write)) => {
-                    let entries = self.disks[at].entry(call).or_default();
+                Some(Action::Save(branch_id, write)) => {
+                    let entries = self.disks[at].entry(branch_id).or_default();
                     match write {
                         Write::Append(entry) => entries.push(entry),
                         Write::Replace(entry) => *entries = vec![entry],
                     }
-                    peer.handle_saved(now, call, true);
+                    peer.handle_saved(now, branch_id, true);
                 }
                 Some(Action::TryDisk) => peer.handle_disk_tried(true),
-                Some(Action::Forget(call)) => _ = self.disks[at].remove(&call),
+                Some(Action::Forget(branch_id)) => _ = self.disks[at].remove(&branch_id),
                 Some(Action::Event(_, Event::View(_))) => self.tally.views += 1,
                 Some(Action::Event(_, Event::Moved { .. })) => self.tally.moves += 1,
                 Some(Action::Play(..)) => self.tally.frames[at] += 1,
@@ -228,12 +232,13 @@ impl Site {
 
     /// Starts a call of everybody. True if all get in.
     fn gather(&mut self) -> bool {
-        let call = self.peers[0].start_call(self.now, name(0), false);
+        let branch_id = self.peers[0].start_call(self.now, name(0), false);
         self.advance(TICK);
-        let ticket = self.peers[0].invite(self.now, call).unwrap();
+        let ticket = self.peers[0].invite(self.now, branch_id).unwrap();
         self.peers[1..].iter_mut().for_each(|peer| _ = peer.join(self.now, &ticket));
         self.advance(600);
-        let is_live = |status: &CallStatus| status.call == call && status.phase == Phase::Live;
+        let is_live =
+            |status: &CallStatus| status.branch_id == branch_id && status.phase == Phase::Live;
         self.peers.iter().all(|peer| peer.status(self.now).iter().any(is_live))
     }
 }
@@ -242,15 +247,15 @@ impl Site {
 fn a_stale_ticket_that_a_stranger_leads_to_a_successor_sends_no_audio_until_it_is_confirmed() {
     for (issuer, is_heard) in [(0, false), (1, true)] {
         let mut site = Site::new(0);
-        let call = site.peers[0].start_call(site.now, name(0), false);
+        let branch_id = site.peers[0].start_call(site.now, name(0), false);
         site.advance(TICK);
-        let first = site.peers[0].invite(site.now, call).unwrap();
+        let first = site.peers[0].invite(site.now, branch_id).unwrap();
         site.peers[1].join(site.now, &first);
         site.advance(600);
-        let ticket = site.peers[issuer].invite(site.now, call).unwrap();
+        let ticket = site.peers[issuer].invite(site.now, branch_id).unwrap();
         site.sides[0] = 1;
         site.advance(2_000);
-        let successor = site.peers[1].regroup(site.now, call).unwrap();
+        let successor = site.peers[1].regroup(site.now, branch_id).unwrap();
         site.peers[2].join(site.now, &ticket);
         site.advance(1_500);
         let hears = |site: &mut Site| {

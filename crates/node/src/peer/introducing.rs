@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, Name, Random, Time, ms, wire};
+use muster_base::{BranchId, Name, Random, Time, ms, wire};
 use muster_link::Links;
 use muster_net::{Alias, LinkEvent};
 use muster_org::{Card, Channel, Notice, Notices, Secret};
@@ -43,14 +43,14 @@ const NEARBY: usize = 8;
 const SECOND_LOOK: Duration = ms(2_500);
 
 /// A channel that the peer is on, and its call there if that has a quorum.
-type Standing = (Channel, Option<CallId>);
+type Standing = (Channel, Option<BranchId>);
 
 /// Both parts that a card holder plays.
 pub(super) struct Introducing {
     card: Card,
     alias: Alias,
     random: Random,
-    gate: CallId,
+    gate: BranchId,
     /// Only for its knocks.
     links: Links,
     directory: Directory,
@@ -63,7 +63,7 @@ pub(super) struct Introducing {
     parcels: u64,
     carriage: Carriage,
     /// What the calls' links last knew of carriers: our outside address, and whose aliases.
-    offered: (Option<SocketAddr>, Vec<(CallId, ViewNumber)>),
+    offered: (Option<SocketAddr>, Vec<(BranchId, ViewNumber)>),
     apart: Apart,
     beckoning: Beckoning,
     /// What [`Self::question`] was made from.
@@ -75,7 +75,7 @@ pub(super) struct Introducing {
 
 impl Introducing {
     pub fn new(card: Card, mut random: Random) -> Self {
-        let gate = CallId(session::prefix(card.secret().derive("muster introductions", &())));
+        let gate = BranchId(session::prefix(card.secret().derive("muster introductions", &())));
         let mut links = Links::new(random.fork());
         links.set_gates(&[gate]);
         let handles = ringing::handles(&card.credential().callsign, &card.credential().name);
@@ -209,9 +209,9 @@ impl Introducing {
 
     fn set_interest(&mut self, now: Time, channels: Vec<Standing>, rung: Option<Name>) {
         let mut tags = BTreeMap::new();
-        for (channel, call) in &channels {
+        for (channel, branch_id) in &channels {
             let Some(secret) = self.card.channel_secret(channel) else { continue };
-            let print = call.map(|call| call_print(secret, call));
+            let print = branch_id.map(|branch_id| call_print(secret, branch_id));
             let listed = tags.entry(channel_tag(secret, channel)).or_insert(print);
             *listed = listed.or(print);
         }
@@ -358,13 +358,13 @@ impl Peer {
             let goes_on = call.is_shown() && call.membership.has_quorum();
             Some((call.membership.channel()?, goes_on.then(|| call.id())))
         });
-        let known = it.interest.0.iter().map(|(channel, call)| (channel, *call));
+        let known = it.interest.0.iter().map(|(channel, branch_id)| (channel, *branch_id));
         let ring = self.ringing.ring().filter(|ring| ring.state == RingState::Looking);
         let rung = ring.map(|ring| &ring.name);
         if !channels.clone().eq(known) || rung != it.interest.1.as_ref() {
             it.set_interest(
                 now,
-                channels.map(|(channel, call)| (channel.clone(), call)).collect(),
+                channels.map(|(channel, branch_id)| (channel.clone(), branch_id)).collect(),
                 rung.cloned(),
             );
         }
@@ -408,11 +408,11 @@ impl Peer {
         news
     }
 
-    /// Whether an introducer hears people on the channel of `call` who stay outside it, and out of our reach.
-    pub fn is_apart(&self, now: Time, call: CallId) -> bool {
+    /// Whether an introducer hears people on the channel of `branch_id` who stay outside it, and out of our reach.
+    pub fn is_apart(&self, now: Time, branch_id: BranchId) -> bool {
         let is_apart = || {
             let (it, membership) =
-                (self.introducing.as_ref()?, &self.calls.branch(call)?.membership);
+                (self.introducing.as_ref()?, &self.calls.branch(branch_id)?.membership);
             let channel = membership.channel()?;
             let mut others =
                 it.apart.out_of_reach(now, channel_tag(it.card.channel_secret(channel)?, channel));
@@ -429,8 +429,8 @@ fn channel_tag(secret: &Secret, channel: &Channel) -> ListingTag {
     session::prefix(secret.derive("muster introduction", channel))
 }
 
-fn call_print(secret: &Secret, call: CallId) -> session::CallPrint {
-    session::prefix(secret.derive("muster call print", &call))
+fn call_print(secret: &Secret, branch_id: BranchId) -> session::CallPrint {
+    session::prefix(secret.derive("muster call print", &branch_id))
 }
 
 fn name_tag(card: &Card, handle: &str) -> ListingTag {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Time};
+use muster_base::{BranchId, DeviceId, Time};
 use muster_link::{Hail, Hails, Mismatches};
 use muster_membership::{Neighbours, Route};
 use muster_net::Alias;
@@ -143,14 +143,14 @@ impl Peer {
     }
 
     /// How each other member of a call is reached.
-    pub fn routes(&self, call: CallId) -> Vec<Route> {
-        self.calls.branch(call).iter().flat_map(|it| it.membership.routes(&it.links)).collect()
+    pub fn routes(&self, branch_id: BranchId) -> Vec<Route> {
+        self.calls.branch(branch_id).iter().flat_map(|it| it.membership.routes(&it.links)).collect()
     }
 
-    /// The view that seats a `speaker` who is played in `call`. It may be that of a related call.
-    pub fn heard_through(&self, call: CallId, speaker: &DeviceId) -> Option<&crate::View> {
+    /// The view that seats a `speaker` who is played in `branch_id`. It may be that of a related call.
+    pub fn heard_through(&self, branch_id: BranchId, speaker: &DeviceId) -> Option<&crate::View> {
         let playing =
-            self.calls.branches().filter(|held| held.line().heard_in(speaker) == Some(call));
+            self.calls.branches().filter(|held| held.line().heard_in(speaker) == Some(branch_id));
         let mut views = playing.filter_map(|held| Some(&**held.membership.view()?));
         views.find(|view| view.seat(speaker).is_some())
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Incarnation, Origin, Time};
+use muster_base::{BranchId, CallId, DeviceId, Incarnation, Time};
 use muster_membership::{KeyEvent, Write};
 use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
 
@@ -10,61 +10,69 @@ use super::branch::Line;
 use super::{Action, Branch, Peer};
 
 impl Peer {
-    /// Writes a note to the other members of `call`, or to `only` those of them. `stamp` is the time
+    /// Writes a note to the other members of `branch_id`, or to `only` those of them. `stamp` is the time
     /// to show, in seconds since 1970. [`crate::NoteNews::Saved`] follows, except for a position.
     ///
     /// An alert needs no seat: it waits for one. It and a roll call stand until [`Self::withdraw_note`].
     pub fn write_note(
         &mut self,
         now: Time,
-        call: CallId,
+        branch_id: BranchId,
         (body, stamp): (Body, i64),
         only: Option<&[DeviceId]>,
     ) -> Result<Arc<Note>, NoteError> {
         let is_position = matches!(body, Body::Position(_));
-        let note =
-            self.with_writer(call, stamp, !matches!(body, Body::Alert(_)), |board, mut it| {
+        let note = self.with_writer(
+            branch_id,
+            stamp,
+            !matches!(body, Body::Alert(_)),
+            |board, mut it| {
                 let is_meant = |reader: &DeviceId| only.is_none_or(|only| only.contains(reader));
                 it.readers.retain(is_meant);
                 it.withheld.retain(is_meant);
                 board.write(now, it, body)
-            })?;
-        if let Some(call) = self.shown(call).ok().filter(|_| is_position) {
+            },
+        )?;
+        if let Some(call) = self.shown(branch_id).ok().filter(|_| is_position) {
             call.courier.show_position(now, note.clone());
         }
         Ok(note)
     }
 
-    /// Raises this device's alert, which stands in another call, in `call` too. Its position goes
+    /// Raises this device's alert, which stands in another call, in `branch_id` too. Its position goes
     /// along if that `is_shared` still.
     pub fn copy_alert(
         &mut self,
         now: Time,
-        call: CallId,
+        branch_id: BranchId,
         first: &Note,
         is_shared: bool,
     ) -> Result<Arc<Note>, NoteError> {
-        self.with_writer(call, 0, false, |board, writer| board.copy(now, writer, first, is_shared))
+        self.with_writer(branch_id, 0, false, |board, writer| {
+            board.copy(now, writer, first, is_shared)
+        })
     }
 
-    /// Ends this device's alert in `call`, or its roll call: whichever is `like` that.
+    /// Ends this device's alert in `branch_id`, or its roll call: whichever is `like` that.
     pub fn withdraw_note(
         &mut self,
         now: Time,
-        call: CallId,
+        branch_id: BranchId,
         (like, stamp): (Body, i64),
     ) -> Result<Arc<Note>, NoteError> {
-        self.with_writer(call, stamp, false, |board, writer| board.withdraw(now, writer, &like))
+        self.with_writer(branch_id, stamp, false, |board, writer| {
+            board.withdraw(now, writer, &like)
+        })
     }
 
     /// Sends this device's text to the members who had no seat when it was written. Gives them.
     pub fn send_text_again(
         &mut self,
         now: Time,
-        call: CallId,
+        branch_id: BranchId,
         text: NoteId,
     ) -> Result<Vec<DeviceId>, NoteError> {
-        self.with_writer(call, 0, true, |board, writer| board.send_again(now, writer, text))
+        self.with_writer(branch_id, 0, true, |board, writer| board.send_again(now, writer, text))
     }
 
     /// The person has acknowledged an alert, answered a roll call, or read any other note.
@@ -90,16 +98,16 @@ impl Peer {
     /// Lets `write` raise or cancel an alert in a call that the peer is not in. It names no new reader.
     pub fn write_outside<R>(
         &mut self,
-        call: CallId,
+        branch_id: BranchId,
         stamp: i64,
         write: impl FnOnce(&mut Board, Writer) -> R,
     ) -> R {
         let (identity, name, incarnation) =
             (&self.who.identity, &self.who.name, Incarnation(self.random.bytes()));
-        let (origin, (readers, withheld)) = (call.origin(), Default::default());
+        let (call_id, (readers, withheld)) = (branch_id.call_id(), Default::default());
         write(
             &mut self.board,
-            Writer { identity, name, incarnation, origin, view: None, readers, withheld, stamp },
+            Writer { identity, name, incarnation, call_id, view: None, readers, withheld, stamp },
         )
     }
 
@@ -112,17 +120,17 @@ impl Peer {
     pub(super) fn carry_notes(&mut self, now: Time) -> bool {
         let mut has_worked = false;
         for call in self.calls.branches_mut().filter(|call| !call.is_over()) {
-            let (origin, gives) = (call.id().origin(), call.is_shown());
+            let (call_id, gives) = (call.id().call_id(), call.is_shown());
             if gives {
                 call.show_view(now, &mut self.board, self.who.identity.device());
             }
-            if call.courier.is_due(now, &self.board, origin) {
+            if call.courier.is_due(now, &self.board, call_id) {
                 let line = Line::of(&call.membership, &call.role, call.awaits_bars);
                 let cx = Scope {
                     now,
                     net: &mut call.links,
                     board: &mut self.board,
-                    origin,
+                    call_id,
                     may_hear: &|device| call.membership.may_hear(device),
                     is_heard: &|device| line.heard_in(device).is_some(),
                     has_ended: &|stay| call.membership.has_ended(stay),
@@ -136,7 +144,7 @@ impl Peer {
             }
         }
         self.board.end_outdated(now, &self.who.identity);
-        let tell = |(origin, news): (Origin, _)| Action::Note(origin, news);
+        let tell = |(call_id, news): (CallId, _)| Action::Note(call_id, news);
         self.actions.extend(std::iter::from_fn(|| self.board.poll_news()).map(tell));
         if let Some(Page { entry, replaces }) = self.board.poll_page(now) {
             let write = if replaces { Write::Replace(entry) } else { Write::Append(entry) };
@@ -147,12 +155,13 @@ impl Peer {
 
     fn with_writer<R>(
         &mut self,
-        call: CallId,
+        branch_id: BranchId,
         stamp: i64,
         needs_seat: bool,
         write: impl FnOnce(&mut Board, Writer) -> Result<R, NoteError>,
     ) -> Result<R, NoteError> {
-        let is_it = |it: &&Branch| it.id() == call && it.is_shown() && it.membership.is_off_hook();
+        let is_it =
+            |it: &&Branch| it.id() == branch_id && it.is_shown() && it.membership.is_off_hook();
         let branch @ Branch { membership, links, .. } =
             self.calls.branches().find(is_it).ok_or(NoteError::NoSuchCall)?;
         let me = self.who.identity.device();
@@ -172,7 +181,7 @@ impl Peer {
             identity,
             name,
             incarnation,
-            origin: call.origin(),
+            call_id: branch_id.call_id(),
             view: view.map(|it| &**it),
             readers,
             withheld,
@@ -188,7 +197,7 @@ impl Branch {
             _ if !self.membership.is_off_hook() => board.part(self.id()),
             Some(view) if view.seat(&me).is_some() || view.dropped(&me) => {
                 board.follow(now, view, self.membership.left_behind());
-                board.miss(now, self.id().origin(), &self.membership.cut_off_nearby(now));
+                board.miss(now, self.id().call_id(), &self.membership.cut_off_nearby(now));
             }
             _ => {}
         }

@@ -2,7 +2,7 @@
 //! So it is with the warnings, which are the notices of other organisations.
 
 use super::{Action, Kept, Peer};
-use crate::{CallId, Card, Credential, DeviceId, Notice, Notices};
+use crate::{BranchId, Card, Credential, DeviceId, Notice, Notices};
 
 impl Peer {
     /// What the device's organisation gave it, if it has one.
@@ -26,20 +26,20 @@ impl Peer {
     }
 
     /// The members of a call whom the device's own organisation vouches for. None is revoked.
-    pub fn verified(&self, call: CallId) -> Vec<Credential> {
-        self.calls.branch(call).map(|it| it.membership.verified()).unwrap_or_default()
+    pub fn verified(&self, branch_id: BranchId) -> Vec<Credential> {
+        self.calls.branch(branch_id).map(|it| it.membership.verified()).unwrap_or_default()
     }
 
     /// The members who are known to have no card of this device's organisation. One who is neither
     /// among these nor [verified](Self::verified) has not been checked yet.
-    pub fn guests(&self, call: CallId) -> Vec<crate::DeviceId> {
-        self.calls.branch(call).map(|it| it.membership.guests()).unwrap_or_default()
+    pub fn guests(&self, branch_id: BranchId) -> Vec<crate::DeviceId> {
+        self.calls.branch(branch_id).map(|it| it.membership.guests()).unwrap_or_default()
     }
 
     /// The notices about devices that have yet to be put out of a call. They cannot hear what
     /// [`Self::speak`] sends. A guest has these notices on a member's word.
-    pub fn revoked_listeners(&self, call: CallId) -> Vec<Notice> {
-        let membership = self.calls.branch(call).map(|it| &it.membership);
+    pub fn revoked_listeners(&self, branch_id: BranchId) -> Vec<Notice> {
+        let membership = self.calls.branch(branch_id).map(|it| &it.membership);
         membership.map(|membership| membership.revoked_listeners()).unwrap_or_default()
     }
 

@@ -205,9 +205,9 @@ impl Peer {
             let is_out = |it: &&Branch| {
                 it.is_shown() && it.membership.wants_in() && it.membership.is_off_the_plan()
             };
-            for call in Vec::from_iter(self.calls.branches().filter(is_out).map(Branch::id)) {
-                self.actions.push_back(Action::Event(call, crate::Event::OffThePlan));
-                is_stirred |= self.leave(now, call).is_ok();
+            for branch_id in Vec::from_iter(self.calls.branches().filter(is_out).map(Branch::id)) {
+                self.actions.push_back(Action::Event(branch_id, crate::Event::OffThePlan));
+                is_stirred |= self.leave(now, branch_id).is_ok();
             }
         }
         // A thin uplink gives a tenth of itself, and no less than a fifth of the usual.
@@ -294,9 +294,9 @@ impl Peer {
         let (card, me) = (self.card()?, self.device());
         let wanted = match partner.way {
             // A member need hold no more than this, so the two sums can agree.
-            Way::Seat(call, _) => Scope::Of(
+            Way::Seat(branch_id, _) => Scope::Of(
                 me,
-                Vec::from_iter(self.calls.branch(call)?.membership.channel().cloned()),
+                Vec::from_iter(self.calls.branch(branch_id)?.membership.channel().cloned()),
             ),
             _ if self.keeps_all_deeds() => Scope::All,
             _ => Scope::Of(me, card.channels().to_vec()),

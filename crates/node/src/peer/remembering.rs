@@ -6,7 +6,7 @@ mod condensing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Time};
+use muster_base::{BranchId, DeviceId, Time};
 use muster_membership::{Ending, Membership, Memento, Motion, Name, View};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ const MAX_REMEMBERED: usize = 512;
 /// A change in whom a channel keeps out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bar {
-    gate: CallId,
+    gate: BranchId,
     /// Or the public half of a ticket.
     device: DeviceId,
     memento: Memento,
@@ -30,19 +30,19 @@ impl Peer {
         saved.into_iter().for_each(|bar| _ = self.apply_bar(&bar));
     }
 
-    /// The last views of `call` with their steps, oldest first. Its record has them too.
-    pub fn recent_passages(&self, call: CallId) -> Vec<crate::Passage> {
-        self.calls.branch(call).map_or(Vec::new(), |it| it.membership.recent_passages())
+    /// The last views of `branch_id` with their steps, oldest first. Its record has them too.
+    pub fn recent_passages(&self, branch_id: BranchId) -> Vec<crate::Passage> {
+        self.calls.branch(branch_id).map_or(Vec::new(), |it| it.membership.recent_passages())
     }
 
-    /// Those who can be expelled from `call` though it does not list them: a relative did, or somebody
+    /// Those who can be expelled from `branch_id` though it does not list them: a relative did, or somebody
     /// has asked about them.
-    pub fn unlisted(&self, now: Time, call: CallId) -> BTreeMap<DeviceId, Name> {
-        let Some(own) = self.calls.branch(call).map(|it| &it.membership) else {
+    pub fn unlisted(&self, now: Time, branch_id: BranchId) -> BTreeMap<DeviceId, Name> {
+        let Some(own) = self.calls.branch(branch_id).map(|it| &it.membership) else {
             return BTreeMap::new();
         };
         let polls = own.status(now).polls.into_iter().filter(|it| it.motion == Motion::Expel);
-        let relatives = self.calls.branches().filter(|it| it.id().origin() == call.origin());
+        let relatives = self.calls.branches().filter(|it| it.id().call_id() == branch_id.call_id());
         let named = polls
             .map(|poll| (poll.subject, poll.name))
             .chain(own.remembered(|it| &it.missed).iter().cloned())
@@ -50,15 +50,15 @@ impl Peer {
         named.filter(|(device, _)| own.view().is_some_and(|view| !knows(view, device))).collect()
     }
 
-    /// Whether `device` is known to have hung up in `call`, though its list may no longer say so.
-    pub fn has_left(&self, call: CallId, device: &DeviceId) -> bool {
-        self.calls.branch(call).is_some_and(|it| it.membership.has_left(device))
+    /// Whether `device` is known to have hung up in `branch_id`, though its list may no longer say so.
+    pub fn has_left(&self, branch_id: BranchId, device: &DeviceId) -> bool {
+        self.calls.branch(branch_id).is_some_and(|it| it.membership.has_left(device))
     }
 
-    /// The callsign on the card that a member of `call` has shown, even if it has lately gone.
-    pub fn callsign(&self, call: CallId, device: &DeviceId) -> Option<&Name> {
+    /// The callsign on the card that a member of `branch_id` has shown, even if it has lately gone.
+    pub fn callsign(&self, branch_id: BranchId, device: &DeviceId) -> Option<&Name> {
         let own = self.card().map(|card| card.credential()).filter(|it| it.device == *device);
-        own.map(|it| &it.callsign).or(self.calls.branch(call)?.membership.callsign(device))
+        own.map(|it| &it.callsign).or(self.calls.branch(branch_id)?.membership.callsign(device))
     }
 
     /// Erases the branches that are over, and keeps what would go with their records. True if there was one.
@@ -128,7 +128,7 @@ impl Peer {
             .for_each(|(gate, mementos)| self.remember_mementos(gate, mementos));
     }
 
-    pub(super) fn remember_mementos(&mut self, gate: CallId, mementos: Vec<(DeviceId, Memento)>) {
+    pub(super) fn remember_mementos(&mut self, gate: BranchId, mementos: Vec<(DeviceId, Memento)>) {
         let mementos = self.sparing(gate, &mementos).into_iter().chain(mementos);
         let bars = mementos.map(|(device, memento)| Bar { gate, device, memento });
         let new = Vec::from_iter(bars.filter(|bar| self.apply_bar(bar)));
@@ -145,7 +145,7 @@ impl Peer {
 
     /// Whom to spare, if `news` has a cancel or a bar: all whom this device lists and does not doubt, and nobody
     /// else. Whoever's bar the people have lifted is spared too.
-    fn sparing(&self, gate: CallId, news: &[(DeviceId, Memento)]) -> Option<(DeviceId, Memento)> {
+    fn sparing(&self, gate: BranchId, news: &[(DeviceId, Memento)]) -> Option<(DeviceId, Memento)> {
         let held = self.calls.branches().map(|it| &it.membership).filter(|_| !news.is_empty());
         let held = Vec::from_iter(held.filter(|it| it.family() == gate && it.view().is_some()));
         let (kept, views) = (held.first()?.kept(), || held.iter().filter_map(|it| it.view()));
@@ -200,7 +200,9 @@ impl Peer {
             | Memento::Omitted(_)
             | Memento::ExpelledFrom(_) => true,
             Memento::GuestOf(host) => held.host_of(device) == *host,
-            Memento::Left(call, at, _) => held.last_view_of(*call).is_some_and(|it| it.0 >= *at),
+            Memento::Left(branch_id, at, _) => {
+                held.last_view_of(*branch_id).is_some_and(|it| it.0 >= *at)
+            }
             Memento::Holds(ticket) => held.holders.contains(&(*ticket, *device)),
             Memento::Lacks(ticket) => held.withheld.contains(&(*ticket, *device)),
         };
@@ -234,9 +236,9 @@ impl Peer {
                 held.hosts.retain(|(guest, _)| guest != device);
                 host.iter().for_each(|host| add(&mut held.hosts, (*device, *host)));
             }
-            Memento::Left(call, at, print) => {
-                held.left.retain(|it| it.0 != *call);
-                add(&mut held.left, (*call, *at, *print));
+            Memento::Left(branch_id, at, print) => {
+                held.left.retain(|it| it.0 != *branch_id);
+                add(&mut held.left, (*branch_id, *at, *print));
             }
             Memento::Holds(ticket) => add(&mut held.holders, (*ticket, *device)),
             Memento::Lacks(ticket) => add(&mut held.withheld, (*ticket, *device)),

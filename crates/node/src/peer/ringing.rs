@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, Name, Random, Time, ms};
+use muster_base::{BranchId, Name, Random, Time, ms};
 use muster_link::Links;
 use muster_membership::{CallStatus, Membership, Ticket};
 use muster_org::Card;
@@ -32,7 +32,7 @@ pub(super) struct Ringing {
     /// Only with a card.
     phone: Option<Box<Phone>>,
     /// The rung calls in which there is nobody to talk with, and when each is to be hung up.
-    deserted: BTreeMap<CallId, Time>,
+    deserted: BTreeMap<BranchId, Time>,
 }
 
 impl Ringing {
@@ -95,9 +95,9 @@ impl Peer {
         self.ringing.ring()
     }
 
-    /// Whether `call` answers a ring. The peer hangs such a call up when nobody else is left in it.
-    pub fn is_rung(&self, call: CallId) -> bool {
-        self.calls.branch(call).is_some_and(|it| is_rung(&it.membership))
+    /// Whether `branch_id` answers a ring. The peer hangs such a call up when nobody else is left in it.
+    pub fn is_rung(&self, branch_id: BranchId) -> bool {
+        self.calls.branch(branch_id).is_some_and(|it| is_rung(&it.membership))
     }
 
     /// Does what is due. True if that may have given a call more to do.
@@ -118,13 +118,13 @@ impl Peer {
         let ends_at = |status: CallStatus| {
             let alone = status.view.is_some_and(|view| view.seats.len() == 1);
             let due = now + if alone { PARTING } else { OUT_OF_TOUCH };
-            let due = self.ringing.deserted.get(&status.call).map_or(due, |old| due.min(*old));
-            (Some(status.call) != connecting).then_some((status.call, due))
+            let due = self.ringing.deserted.get(&status.branch_id).map_or(due, |old| due.min(*old));
+            (Some(status.branch_id) != connecting).then_some((status.branch_id, due))
         };
         let deserted = self.rung_calls().filter(|call| !self.can_talk_in(now, call));
         self.ringing.deserted = deserted.map(|call| call.status(now)).filter_map(ends_at).collect();
         let over: Vec<_> = self.ringing.deserted.extract_if(.., |_, due| *due <= now).collect();
-        over.iter().for_each(|(call, _)| _ = self.leave(now, *call));
+        over.iter().for_each(|(branch_id, _)| _ = self.leave(now, *branch_id));
         !over.is_empty()
     }
 
@@ -142,7 +142,7 @@ impl Peer {
     /// Whether anybody is there to talk with. Two who were dropped together have no seats, and still hear
     /// each other.
     fn can_talk_in(&self, now: Time, call: &Membership) -> bool {
-        call.has_company() || !self.listeners(now, call.call()).is_empty()
+        call.has_company() || !self.listeners(now, call.branch_id()).is_empty()
     }
 
     /// Those of all who are verified in any call.
@@ -153,14 +153,14 @@ impl Peer {
             .map(|who| who.callsign.clone())
     }
 
-    fn start_rung_call(&mut self, now: Time, name: Name) -> CallId {
+    fn start_rung_call(&mut self, now: Time, name: Name) -> BranchId {
         let started = Membership::start_rung(now, self.who.clone(), self.random.fork(), name);
         self.begin(now, started)
     }
 
     /// A ticket that leads to this peer at the one address that is known to work.
-    fn invite_to(&self, call: CallId, here: SocketAddr) -> Option<Ticket> {
-        let call = self.calls.branch(call)?;
+    fn invite_to(&self, branch_id: BranchId, here: SocketAddr) -> Option<Ticket> {
+        let call = self.calls.branch(branch_id)?;
         call.membership.invite(&call.links, &[here]).ok()
     }
 

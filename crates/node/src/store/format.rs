@@ -9,7 +9,7 @@
 //! damage, and one after it was never acknowledged. The two marks are written in turn, so a power
 //! loss spoils one at most. Numbers are little-endian, and checks are CRC-32.
 
-use crate::CallId;
+use crate::BranchId;
 
 /// All from this one on have had the same layout. Each kind of file has a version of its own, which
 /// rises whenever the meaning of its entries changes.
@@ -45,8 +45,8 @@ pub enum Unreadable {
 }
 
 /// A whole file that holds one entry.
-pub fn create(call: CallId, version: u32, entry: &[u8]) -> (Vec<u8>, Tail) {
-    let mut tail = Tail::first(call, 0, 0);
+pub fn create(branch_id: BranchId, version: u32, entry: &[u8]) -> (Vec<u8>, Tail) {
+    let mut tail = Tail::first(branch_id, 0, 0);
     let (_, body) = tail.append(entry);
     let label = checked([MAGIC.as_slice(), &version.to_le_bytes()].concat());
     ([label, tail.mark().1, tail.mark().1, body].concat(), tail)
@@ -54,7 +54,7 @@ pub fn create(call: CallId, version: u32, entry: &[u8]) -> (Vec<u8>, Tail) {
 
 /// The version of a file, which is `newest` at most, and its entries.
 pub fn parse(
-    call: CallId,
+    branch_id: BranchId,
     newest: u32,
     file: &[u8],
 ) -> Result<(u32, Vec<Vec<u8>>, Tail), Unreadable> {
@@ -67,7 +67,7 @@ pub fn parse(
     let marks = [LABEL, LABEL + MARK]
         .map(|at| Some(u64::from_le_bytes(verified(file.get(at..at + MARK)?)?.try_into().ok()?)));
     let synced = marks[0].max(marks[1]).ok_or(Unreadable::Damaged)?;
-    let mut tail = Tail::first(call, file.len(), usize::from(marks[1] < marks[0]));
+    let mut tail = Tail::first(branch_id, file.len(), usize::from(marks[1] < marks[0]));
     let entries: Vec<_> = std::iter::from_fn(|| tail.read(file)).map(<[u8]>::to_vec).collect();
     if (tail.end as u64) < synced {
         return Err(Unreadable::Damaged);
@@ -76,8 +76,14 @@ pub fn parse(
 }
 
 impl Tail {
-    fn first(call: CallId, file_length: usize, next_mark: usize) -> Self {
-        Self { end: HEADER, file_length, chain: crc32fast::hash(&call.0), next_mark, marked: 0 }
+    fn first(branch_id: BranchId, file_length: usize, next_mark: usize) -> Self {
+        Self {
+            end: HEADER,
+            file_length,
+            chain: crc32fast::hash(&branch_id.0),
+            next_mark,
+            marked: 0,
+        }
     }
 
     /// Whether a mark vouches for every entry. One beyond the marks may be what a failed sync left:

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use super::disk::is_damage;
 use super::format::{self, Tail, Unreadable};
 use super::{Disk, StoreError};
-use crate::{CallId, Digest};
+use crate::{BranchId, Digest};
 
 /// A list of `T` in two files.
 pub(crate) struct MirroredList<T> {
@@ -160,7 +160,7 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
     }
 
     /// What the checks start from, so that one list's file is never taken for another's.
-    fn id(&self) -> CallId {
-        CallId(*Digest::of("muster ledger", self.files[1]).0.first_chunk().expect("32 bytes"))
+    fn id(&self) -> BranchId {
+        BranchId(*Digest::of("muster ledger", self.files[1]).0.first_chunk().expect("32 bytes"))
     }
 }

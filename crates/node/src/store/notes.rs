@@ -4,13 +4,13 @@ use std::io;
 
 use super::format::{self, Unreadable};
 use super::{Disk, Store, StoreError, disk, is_damage};
-use crate::{Board, CallId, DeviceId, Peer, Time, Write};
+use crate::{Board, BranchId, DeviceId, Peer, Time, Write};
 
 pub(crate) const NOTES: &str = "notes";
 const VERSION: u32 = 5;
 const DAMAGED: &str = "notes.damaged";
 /// What the checks start from, so that no other file is taken for this one.
-const ID: CallId = CallId(*b"muster's notes  ");
+const ID: BranchId = BranchId(*b"muster's notes  ");
 
 /// What can be read of a file of the notes of the device `me`.
 pub(crate) fn read_notes(me: DeviceId, bytes: &[u8]) -> Board {

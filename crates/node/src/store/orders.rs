@@ -4,12 +4,12 @@ use std::io;
 
 use super::format::{self, Unreadable};
 use super::{Disk, Store, StoreError, disk, is_damage};
-use crate::{CallId, Peer};
+use crate::{BranchId, Peer};
 
 const ORDERS: &str = "orders";
 const VERSION: u32 = 1;
 const DAMAGED: &str = "orders.damaged";
-const ID: CallId = CallId(*b"muster's orders ");
+const ID: BranchId = BranchId(*b"muster's orders ");
 
 impl<D: Disk> Store<D> {
     /// Carries out an [`crate::Action::SaveOrders`].

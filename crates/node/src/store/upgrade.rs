@@ -14,7 +14,7 @@ use muster_membership::{
 
 use super::archive::CHAIN;
 use super::{Disk, RECORD, Store, disk, file_name};
-use crate::{Board, CallId, DeviceId, Peer, Time, ViewNumber};
+use crate::{Board, BranchId, DeviceId, Peer, Time, ViewNumber};
 
 impl<D: Disk> Store<D> {
     /// Gives `peer` a successor of each call that its person was still in.
@@ -23,15 +23,15 @@ impl<D: Disk> Store<D> {
         for saved in calls {
             // A ring ends once its two are parted, and a successor of one would never hang up.
             if saved.leaving || saved.is_fleeting {
-                _ = self.forget(saved.call);
+                _ = self.forget(saved.branch_id);
             } else {
-                let root = saved.ancestors.last().map_or(saved.call, |(root, _)| *root);
+                let root = saved.ancestors.last().map_or(saved.branch_id, |(root, _)| *root);
                 families.entry(root).or_default().push(saved);
             }
         }
         for relatives in families.into_values() {
             let notes = self.peek_notes(DeviceId([0; 32]));
-            let old = Vec::from_iter(relatives.iter().map(|saved| saved.call));
+            let old = Vec::from_iter(relatives.iter().map(|saved| saved.branch_id));
             match peer.carry_over(now, estate(relatives, &notes)) {
                 Some(successor) => _ = self.superseded.insert(successor, old),
                 None => old.into_iter().for_each(|old| _ = self.forget(old)),
@@ -40,7 +40,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// Removes the old calls that `successor` stands for. Nobody can ask for their long chains any more.
-    pub(super) fn remove_superseded(&mut self, successor: CallId) -> std::io::Result<()> {
+    pub(super) fn remove_superseded(&mut self, successor: BranchId) -> std::io::Result<()> {
         if let Some(old) = self.superseded.get(&successor) {
             for file in old.iter().flat_map(|old| [CHAIN, RECORD].map(|it| file_name(*old, it))) {
                 disk::remove_if_present(&mut self.disk, &file)?;
@@ -56,27 +56,38 @@ impl<D: Disk> Store<D> {
 /// on from the one that it was moving to.
 fn estate(mut relatives: Vec<SavedCall>, notes: &Board) -> Estate {
     let ancestors = relatives.iter().flat_map(|saved| &saved.ancestors);
-    let followed = Vec::from_iter(ancestors.map(|(call, _)| *call));
-    relatives
-        .sort_by_key(|it| (it.retired, followed.contains(&it.call), Reverse(it.ancestors.len())));
+    let followed = Vec::from_iter(ancestors.map(|(branch_id, _)| *branch_id));
+    relatives.sort_by_key(|it| {
+        (it.retired, followed.contains(&it.branch_id), Reverse(it.ancestors.len()))
+    });
     let saved = relatives.remove(0);
     let awaits_press =
         saved.awaits_press || relatives.iter().any(|it| it.awaits_press && !it.retired);
     let SavedCall {
-        call, name, ask, channel, members, barred, addresses, tickets, cancelled, ..
+        branch_id,
+        name,
+        ask,
+        channel,
+        members,
+        barred,
+        addresses,
+        tickets,
+        cancelled,
+        ..
     } = saved;
     let today = |(number, print)| Parting { number: ViewNumber(number), print };
-    let ancestors = saved.ancestors.into_iter().map(|(call, at)| (call, today(at))).collect();
-    let charter = Charter { call, name, ask, rung: false, channel, ancestors };
+    let ancestors =
+        saved.ancestors.into_iter().map(|(branch_id, at)| (branch_id, today(at))).collect();
+    let charter = Charter { branch_id, name, ask, rung: false, channel, ancestors };
     // All homes give a member the same stay, so a later hang-up ends it in each of their successors.
     let listing = |(device, name)| {
         let was_machine =
-            |since: &u32| notes.was_machine_before_stays(call, device, ViewNumber(*since));
+            |since: &u32| notes.was_machine_before_stays(branch_id, device, ViewNumber(*since));
         let is_person = !(saved.machines.contains(&device)
             || saved.last_seats.get(&device).is_some_and(was_machine));
         Listing { stay: Stay { device, id: StayId::default() }, name, is_person }
     };
-    let mut elsewhere = BTreeMap::from_iter(notes.missing_before_stays(call));
+    let mut elsewhere = BTreeMap::from_iter(notes.missing_before_stays(branch_id));
     elsewhere.retain(|it, _| !barred.contains(it) && members.iter().all(|member| member.0 != *it));
     let mut lines = Lines::default();
     lines.close(cancelled.iter().map(Into::into), true, 0);

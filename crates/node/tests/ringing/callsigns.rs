@@ -30,7 +30,7 @@ fn the_search_for_one_answers_no_caller_who_has_it_for_a_name() {
     lan.ring(ANA, "CHARLIE");
     lan.ring(BEN, "MED-0");
     lan.misses(BEN, Miss::Busy, 3_000);
-    assert!(lan.calls(ANA).is_empty());
+    assert!(lan.branch_ids(ANA).is_empty());
 }
 
 #[test]

@@ -50,7 +50,7 @@ fn longest_gap(lan: &mut Lan, fault: impl FnOnce(&mut Lan), millis: u64) -> u32 
 
 fn route(lan: &Lan, from: usize, to: usize) -> Route {
     let (peer, other) = (&lan.devices[from].peer, lan.devices[to].peer.device());
-    peer.routes(lan.calls(from)[0]).into_iter().find(|it| it.device == other).unwrap()
+    peer.routes(lan.branch_ids(from)[0]).into_iter().find(|it| it.device == other).unwrap()
 }
 
 fn carrier(lan: &Lan, from: usize, to: usize) -> Option<usize> {
@@ -59,7 +59,7 @@ fn carrier(lan: &Lan, from: usize, to: usize) -> Option<usize> {
 }
 
 fn is_apart(lan: &Lan, who: usize) -> bool {
-    lan.calls(who).iter().any(|call| lan.devices[who].peer.is_apart(lan.now, *call))
+    lan.branch_ids(who).iter().any(|branch_id| lan.devices[who].peer.is_apart(lan.now, *branch_id))
 }
 
 #[test]
@@ -209,8 +209,8 @@ fn nor_of_a_frozen_call_and_its_successor_that_reach_each_other() {
         lan.cuts.extend(near.iter().flat_map(|a| far.iter().flat_map(|b| [(*a, *b), (*b, *a)])));
         lan.advance(5_000);
         for who in near {
-            let call = lan.calls(*who)[0];
-            lan.act(*who, |peer, now| peer.regroup(now, call)).unwrap();
+            let branch_id = lan.branch_ids(*who)[0];
+            lan.act(*who, |peer, now| peer.regroup(now, branch_id)).unwrap();
             lan.advance(500);
         }
         lan.within(40_000, |lan| TEAM.iter().all(|who| is_apart(lan, *who)));
@@ -261,11 +261,11 @@ fn a_recorded_parcel_is_not_carried_again() {
 #[test]
 fn one_client_gets_two_megabits_a_second_at_most() {
     let mut lan = one_call(0, 1);
-    let (call, since) = (lan.calls(ANA)[0], lan.sent.len());
+    let (branch_id, since) = (lan.branch_ids(ANA)[0], lan.sent.len());
     lan.unplugged.extend([3, 4]);
     for sequence in 0..3_000 {
         let frame = Frame { sequence: 1 << 20 | sequence, payload: vec![0; 1_000] };
-        lan.act(ANA, |peer, now| peer.speak(now, call, &frame, now)).unwrap();
+        lan.act(ANA, |peer, now| peer.speak(now, branch_id, &frame, now)).unwrap();
         lan.advance(1);
     }
     let long = |from| {

@@ -45,7 +45,7 @@ pub struct Device {
     pub is_disk_full: bool,
     /// The real time that it has spent on datagrams and their answers.
     pub worked: Duration,
-    records: BTreeMap<CallId, Vec<Vec<u8>>>,
+    records: BTreeMap<BranchId, Vec<Vec<u8>>>,
     stirred: bool,
 }
 
@@ -141,8 +141,8 @@ impl Lan {
     pub fn restart(&mut self, who: usize) {
         let mut peer = self.start(who, &self.devices[who].card.clone());
         peer.set_nearby((0..self.devices.len()).map(address).collect());
-        for (call, entries) in &self.devices[who].records {
-            peer.restore(self.now, *call, entries).unwrap();
+        for (branch_id, entries) in &self.devices[who].records {
+            peer.restore(self.now, *branch_id, entries).unwrap();
         }
         self.act(who, |old, _| *old = peer);
     }
@@ -187,9 +187,12 @@ impl Lan {
     }
 
     /// The calls that `who` has not hung up.
-    pub fn calls(&self, who: usize) -> Vec<CallId> {
+    pub fn branch_ids(&self, who: usize) -> Vec<BranchId> {
         let calls = self.devices[who].peer.status(self.now).into_iter();
-        calls.filter(|status| status.phase != Phase::Leaving).map(|status| status.call).collect()
+        calls
+            .filter(|status| status.phase != Phase::Leaving)
+            .map(|status| status.branch_id)
+            .collect()
     }
 
     pub fn bytes_from(&self, who: usize) -> usize {
@@ -265,11 +268,14 @@ impl Lan {
             if self.devices[who].peer.poll_timeout().is_some_and(|due| due <= now) {
                 self.act(who, Peer::handle_timeout);
             }
-            for call in
-                ticks.is_multiple_of(FRAME_TICKS).then(|| self.calls(who)).into_iter().flatten()
+            for branch_id in ticks
+                .is_multiple_of(FRAME_TICKS)
+                .then(|| self.branch_ids(who))
+                .into_iter()
+                .flatten()
             {
                 let frame = Frame { sequence: (ticks / FRAME_TICKS) as u32, payload: vec![0; 80] };
-                self.act(who, |peer, now| peer.speak(now, call, &frame, now)).unwrap();
+                self.act(who, |peer, now| peer.speak(now, branch_id, &frame, now)).unwrap();
             }
             if std::mem::take(&mut self.devices[who].stirred) {
                 let began = Instant::now();
@@ -284,16 +290,18 @@ impl Lan {
             let device = &mut self.devices[who];
             match action {
                 Action::Send(Transmit { to, bytes }) => self.send_to(who, to, bytes),
-                Action::Save(call, write) => {
+                Action::Save(branch_id, write) => {
                     device.saves += 1;
                     match write {
                         _ if device.is_disk_full => {}
-                        Write::Append(entry) => device.records.entry(call).or_default().push(entry),
-                        Write::Replace(entry) => _ = device.records.insert(call, vec![entry]),
+                        Write::Append(entry) => {
+                            device.records.entry(branch_id).or_default().push(entry)
+                        }
+                        Write::Replace(entry) => _ = device.records.insert(branch_id, vec![entry]),
                     }
-                    device.peer.handle_saved(self.now, call, !device.is_disk_full);
+                    device.peer.handle_saved(self.now, branch_id, !device.is_disk_full);
                 }
-                Action::Forget(call) => _ = device.records.remove(&call),
+                Action::Forget(branch_id) => _ = device.records.remove(&branch_id),
                 Action::TryDisk => device.peer.handle_disk_tried(!device.is_disk_full),
                 Action::Play(_, speaker, frame) => {
                     let (last, gap) = device.heard.entry(speaker).or_insert((frame.sequence, 0));

@@ -13,9 +13,9 @@ const PEOPLE: usize = 10;
 /// A call of all but Ben, and a ticket to it.
 fn call(seed: u8) -> (Lan, Ticket) {
     let mut lan = Lan::of(&["Somebody"; PEOPLE], seed);
-    let call = lan.act(ANA, |peer, now| peer.start_call(now, name("Flood"), false));
+    let branch_id = lan.act(ANA, |peer, now| peer.start_call(now, name("Flood"), false));
     lan.advance(10);
-    let ticket = lan.act(ANA, |peer, now| peer.invite(now, call)).unwrap();
+    let ticket = lan.act(ANA, |peer, now| peer.invite(now, branch_id)).unwrap();
     for who in BEN + 1..PEOPLE {
         lan.act(who, |peer, now| peer.join(now, &ticket));
     }

@@ -7,9 +7,9 @@ mod saved;
 use std::collections::BTreeMap;
 use std::io;
 
-use muster_node::{CallId, Disk, Folder, FoundRecord, Random, Store, StoreError, Write};
+use muster_node::{BranchId, Disk, Folder, FoundRecord, Random, Store, StoreError, Write};
 
-const CALL: CallId = CallId([7; 16]);
+const CALL: BranchId = BranchId([7; 16]);
 /// `ERROR_CRC` or `EIO`.
 const BAD_SECTOR: i32 = if cfg!(windows) { 23 } else { 5 };
 /// `ERROR_TOO_MANY_OPEN_FILES` or `EMFILE`.
@@ -110,11 +110,11 @@ fn garbage_never_yields_an_entry_that_was_not_written() {
 
 #[test]
 fn a_record_under_another_calls_name_is_damaged() {
-    let (mut disk, other) = (Memory::default(), CallId([8; 16]));
+    let (mut disk, other) = (Memory::default(), BranchId([8; 16]));
     disk.replace(&format!("{other}.call"), &sample().1).unwrap();
     assert_eq!(
         Store::new(disk).load().unwrap(),
-        [FoundRecord { call: other, entries: None, outdated: None }]
+        [FoundRecord { branch_id: other, entries: None, outdated: None }]
     );
 }
 

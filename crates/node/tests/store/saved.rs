@@ -51,8 +51,8 @@ pub fn start(
     peer.set_place(muster_node::Place::new(["here"]));
     let lost = store.restore(&mut peer, now)?;
     while let Some(action) = peer.poll_action(now) {
-        if let Action::Save(call, write) = action {
-            peer.handle_saved(now, call, store.save(call, &write).is_ok());
+        if let Action::Save(branch_id, write) = action {
+            peer.handle_saved(now, branch_id, store.save(branch_id, &write).is_ok());
         }
     }
     let views = peer.status(now).into_iter().filter_map(|call| call.view);

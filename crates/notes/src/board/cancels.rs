@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_base::{DeviceId, Identity, Origin, Signature, Time};
+use muster_base::{CallId, DeviceId, Identity, Signature, Time};
 use muster_consensus::View;
 use serde::{Deserialize, Serialize};
 
@@ -67,20 +67,20 @@ impl Board {
     pub fn end_outdated(&mut self, now: Time, identity: &Identity) {
         for id in std::mem::take(&mut self.given_back) {
             let Some(lost) = self.get(id).filter(|it| it.stands()) else { continue };
-            let (origin, body) = (lost.note.origin, &lost.note.body);
-            let view = self.companies.get(&origin).map(|it| &*it.view);
+            let (call_id, body) = (lost.note.call_id, &lost.note.body);
+            let view = self.companies.get(&call_id).map(|it| &*it.view);
             // A life that follows the end's gets only the keys of later views.
             let covers_it = |end: &&Held| {
                 let ended = end.note.ends.first().and_then(|id| self.get(*id));
-                end.is_like(origin, self.me, &Body::End)
-                    && ended.is_some_and(|it| it.is_like(origin, self.me, body))
+                end.is_like(call_id, self.me, &Body::End)
+                    && ended.is_some_and(|it| it.is_like(call_id, self.me, body))
                     && (lost.has_earlier_key(end, view) == Some(true)
                         || end.is_written_after(lost, now, view))
             };
             let end = self.all().find(covers_it).map(|end| (end.note.ends[0], end.note.stamp));
             let is_replaced =
-                self.standing(origin, body).any(|it| it.is_written_after(lost, now, view));
-            end.inspect(|end| self.cancel(identity, origin, id, *end));
+                self.standing(call_id, body).any(|it| it.is_written_after(lost, now, view));
+            end.inspect(|end| self.cancel(identity, call_id, id, *end));
             if end.is_some() || is_replaced {
                 self.end(now, id);
                 self.save_by(now, id);
@@ -93,7 +93,7 @@ impl Board {
     pub(crate) fn may_tell_over(&self, held: &Held, shows: &BTreeSet<NoteId>) -> bool {
         let Held { note, .. } = held;
         let mut later =
-            self.all_standing().filter(|it| it.is_like(note.origin, note.author, &note.body));
+            self.all_standing().filter(|it| it.is_like(note.call_id, note.author, &note.body));
         self.cancel_of(note.id()).is_some() || later.all(|it| shows.contains(&it.note.id()))
     }
 
@@ -102,7 +102,7 @@ impl Board {
     pub(crate) fn note_carried(
         &mut self,
         now: Time,
-        origin: Origin,
+        call_id: CallId,
         device: DeviceId,
         prints: &BTreeSet<NoteId>,
     ) {
@@ -110,7 +110,7 @@ impl Board {
         let is_known =
             |id: &NoteId| self.cancel_of(*id).is_some_and(|it| prints.contains(&it.print()));
         let ends =
-            self.pick(&ends).filter(|it| it.note.origin != origin && it.owed().contains(&device));
+            self.pick(&ends).filter(|it| it.note.call_id != call_id && it.owed().contains(&device));
         let known = ends.filter(|it| it.note.ends.iter().all(is_known));
         for id in Vec::from_iter(known.map(|it| it.note.id())) {
             self.mark(now, id, |marks| _ = marks.memory.shown.entry(device).or_default());
@@ -121,19 +121,19 @@ impl Board {
     /// its own call does not.
     pub(super) fn carry_cancels(&mut self) {
         let ends = self.sift(|it| &mut it.own_ends);
-        let seats = |origin: &Origin, device: &DeviceId| {
-            self.companies.get(origin).is_some_and(|it| it.view.seat(device).is_some())
+        let seats = |call_id: &CallId, device: &DeviceId| {
+            self.companies.get(call_id).is_some_and(|it| it.view.seat(device).is_some())
         };
         let mut due = Vec::new();
         for end in self.pick(&ends) {
-            let away = end.owed().iter().filter(|it| !seats(&end.note.origin, it));
-            let others = self.companies.keys().filter(|to| **to != end.note.origin);
-            for origin in others.filter(|to| away.clone().any(|it| seats(to, it))) {
+            let away = end.owed().iter().filter(|it| !seats(&end.note.call_id, it));
+            let others = self.companies.keys().filter(|to| **to != end.note.call_id);
+            for call_id in others.filter(|to| away.clone().any(|it| seats(to, it))) {
                 let facts = end.note.ends.iter().filter_map(|id| self.cancel_of(*id));
-                due.extend(facts.map(|fact| (*origin, fact)));
+                due.extend(facts.map(|fact| (*call_id, fact)));
             }
         }
-        due.into_iter().for_each(|(origin, fact)| self.keep(origin, fact));
+        due.into_iter().for_each(|(call_id, fact)| self.keep(call_id, fact));
     }
 }
 
@@ -151,15 +151,15 @@ impl Held {
 
 #[cfg(test)]
 mod tests {
-    use muster_base::{CallId, Incarnation, Name};
+    use muster_base::{BranchId, Incarnation, Name};
 
     use super::*;
     use crate::Writer;
 
     fn writer<'a>(identity: &'a Identity, name: &'a Name) -> Writer<'a> {
-        let (incarnation, origin) = (Incarnation([4; 32]), CallId([3; 16]).origin());
+        let (incarnation, call_id) = (Incarnation([4; 32]), BranchId([3; 16]).call_id());
         let (readers, withheld) = Default::default();
-        Writer { identity, name, incarnation, origin, view: None, readers, withheld, stamp: 7 }
+        Writer { identity, name, incarnation, call_id, view: None, readers, withheld, stamp: 7 }
     }
 
     #[test]
@@ -172,7 +172,7 @@ mod tests {
         assert_eq!(author.ending(first.id()), None);
         author.withdraw(now, writer(identity, name), &Body::ALERT).unwrap();
         reader.add(now, first.clone(), false);
-        reader.learn(now, first.origin, &Vec::from_iter(author.cancel_of(first.id())));
+        reader.learn(now, first.call_id, &Vec::from_iter(author.cancel_of(first.id())));
         for n in 0..1_100u16 {
             let device = DeviceId(std::array::from_fn(|at| n.to_le_bytes()[at % 2]));
             reader.note_listed(&last, device, name.clone());

@@ -5,7 +5,7 @@ mod facts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Name, Origin, Signature, Time};
+use muster_base::{BranchId, CallId, DeviceId, Digest, Identity, Name, Signature, Time};
 use muster_consensus::ViewNumber;
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +49,7 @@ struct Line {
 }
 
 #[derive(Default)]
-pub(super) struct Lore(BTreeMap<Origin, Facts>);
+pub(super) struct Lore(BTreeMap<CallId, Facts>);
 
 impl Fact {
     /// Tells it from every other.
@@ -86,9 +86,9 @@ impl Fact {
 
 impl Lore {
     /// Whether it is new. The call that has most of its kind loses its oldest.
-    pub fn insert(&mut self, origin: Origin, fact: Fact) -> bool {
+    pub fn insert(&mut self, call_id: CallId, fact: Fact) -> bool {
         let is_signed = fact.is_signed();
-        let is_new = self.0.entry(origin).or_default().insert(fact);
+        let is_new = self.0.entry(call_id).or_default().insert(fact);
         if self.0.values().map(|it| it.count(is_signed)).sum::<usize>() > MAX_FACTS
             && let Some(most) = self.0.values_mut().max_by_key(|it| it.count(is_signed))
         {
@@ -98,32 +98,32 @@ impl Lore {
         is_new
     }
 
-    pub fn all(&self) -> impl Iterator<Item = (Origin, &Fact)> {
-        self.0.iter().flat_map(|(origin, facts)| facts.all().map(|it| (*origin, it)))
+    pub fn all(&self) -> impl Iterator<Item = (CallId, &Fact)> {
+        self.0.iter().flat_map(|(call_id, facts)| facts.all().map(|it| (*call_id, it)))
     }
 
-    fn about(&self, id: NoteId) -> impl Iterator<Item = (Origin, &Fact)> {
-        self.0.iter().flat_map(move |(origin, facts)| facts.about(id).map(|it| (*origin, it)))
+    fn about(&self, id: NoteId) -> impl Iterator<Item = (CallId, &Fact)> {
+        self.0.iter().flat_map(move |(call_id, facts)| facts.about(id).map(|it| (*call_id, it)))
     }
 }
 
 impl Board {
-    pub(crate) fn facts(&self, origin: Origin) -> impl Iterator<Item = &Fact> + Clone {
-        self.lore.0.get(&origin).into_iter().flat_map(Facts::all)
+    pub(crate) fn facts(&self, call_id: CallId) -> impl Iterator<Item = &Fact> + Clone {
+        self.lore.0.get(&call_id).into_iter().flat_map(Facts::all)
     }
 
     /// Those whose prints are not among the `known`, from the highest rank down.
     pub(crate) fn latest_facts<'a>(
         &'a self,
-        origin: Origin,
+        call_id: CallId,
         known: &BTreeSet<NoteId>,
     ) -> impl Iterator<Item = &'a Fact> {
-        self.lore.0.get(&origin).into_iter().flat_map(|all| all.latest(|it| known.contains(it)))
+        self.lore.0.get(&call_id).into_iter().flat_map(|all| all.latest(|it| known.contains(it)))
     }
 
     /// Two who have the same facts of a call have the same sum.
-    pub(crate) fn sum_of_facts(&self, origin: Origin) -> u64 {
-        self.lore.0.get(&origin).map_or(0, Facts::sum)
+    pub(crate) fn sum_of_facts(&self, call_id: CallId) -> u64 {
+        self.lore.0.get(&call_id).map_or(0, Facts::sum)
     }
 
     /// How many facts have been learnt in this run.
@@ -137,16 +137,16 @@ impl Board {
     }
 
     /// Takes what a member of this call has told us.
-    pub(crate) fn learn(&mut self, now: Time, origin: Origin, facts: &[Fact]) {
+    pub(crate) fn learn(&mut self, now: Time, call_id: CallId, facts: &[Fact]) {
         let mut authors = BTreeSet::new();
         for fact in facts {
-            let is_it = |(of, it): (Origin, &Fact)| of == origin && it.print() == fact.print();
+            let is_it = |(of, it): (CallId, &Fact)| of == call_id && it.print() == fact.print();
             match self.get(fact.about).map(|held| held.note.clone()) {
                 _ if self.lore.about(fact.about).any(is_it) => {}
-                None => self.keep(origin, fact.clone()),
+                None => self.keep(call_id, fact.clone()),
                 Some(note) if fact.is_by(&note.author) => {
-                    self.keep(origin, fact.clone());
-                    self.keep(note.origin, fact.clone());
+                    self.keep(call_id, fact.clone());
+                    self.keep(note.call_id, fact.clone());
                     self.end(now, note.id());
                     self.save_by(now, note.id());
                     authors.insert(note.author);
@@ -164,23 +164,23 @@ impl Board {
                 self.saving.start_afresh();
             }
         }
-        self.cancel_of(note.id()).map(|fact| self.keep(note.origin, fact)).is_some()
+        self.cancel_of(note.id()).map(|fact| self.keep(note.call_id, fact)).is_some()
     }
 
     /// Signs that our note has been ended, unless we have: with the `last` one, at this date.
     pub(super) fn cancel(
         &mut self,
         identity: &Identity,
-        origin: Origin,
+        call_id: CallId,
         id: NoteId,
         (last, stamp): (NoteId, i64),
     ) {
         if self.cancel_of(id).is_none() {
             let signature = Cancel::sign(identity, id, last, stamp).signature;
-            let (proof, rank) = (Proof::Cancel(signature, last, stamp), self.next_rank(origin));
+            let (proof, rank) = (Proof::Cancel(signature, last, stamp), self.next_rank(call_id));
             let fact = Fact { proof, rank: rank.max(stamp), ..Fact::bare(id) };
-            for origin in [vec![origin], self.calls_to_tell(id)].concat() {
-                self.keep(origin, fact.clone());
+            for call_id in [vec![call_id], self.calls_to_tell(id)].concat() {
+                self.keep(call_id, fact.clone());
             }
         }
     }
@@ -190,25 +190,25 @@ impl Board {
         let about = line_id(note.id(), device);
         if !note.names(&device) && !self.knows(about) {
             let line = Some(Line { device, name, since: ViewNumber(0) });
-            self.keep(note.origin, Fact { line, ..Fact::bare(about) });
+            self.keep(note.call_id, Fact { line, ..Fact::bare(about) });
         }
     }
 
     /// Those who have been noted so.
     pub(super) fn listed(&self, note: &Note) -> Vec<(DeviceId, Name)> {
-        let listed = self.facts(note.origin).filter_map(|fact| {
+        let listed = self.facts(note.call_id).filter_map(|fact| {
             fact.line.clone().filter(|who| fact.about == line_id(note.id(), who.device))
         });
         listed.map(|who| (who.device, who.name)).collect()
     }
 
-    /// Whom a home of format 7 or 8 knew to be missing from `call`, though no view said so.
-    pub fn missing_before_stays(&self, call: CallId) -> Vec<(DeviceId, Name)> {
-        let id = |word, it: &Line| old_seat_id(word, call, it.device, it.since);
+    /// Whom a home of format 7 or 8 knew to be missing from `branch_id`, though no view said so.
+    pub fn missing_before_stays(&self, branch_id: BranchId) -> Vec<(DeviceId, Name)> {
+        let id = |word, it: &Line| old_seat_id(word, branch_id, it.device, it.since);
         let is_open = |fact: &Fact, it: &Line| {
             fact.about == id(OldWord::Missing, it) && !self.knows(id(OldWord::Found, it))
         };
-        let lines = self.facts(call.origin());
+        let lines = self.facts(branch_id.call_id());
         let lines = lines.filter_map(|fact| fact.line.clone().filter(|it| is_open(fact, it)));
         lines.map(|it| (it.device, it.name)).collect()
     }
@@ -216,29 +216,32 @@ impl Board {
     /// Whether such a home knew the seat that view `since` gave `device` for a recorder's or a gateway's.
     pub fn was_machine_before_stays(
         &self,
-        call: CallId,
+        branch_id: BranchId,
         device: DeviceId,
         since: ViewNumber,
     ) -> bool {
-        self.knows(old_seat_id(OldWord::Machine, call, device, since))
+        self.knows(old_seat_id(OldWord::Machine, branch_id, device, since))
     }
 
     fn knows(&self, about: NoteId) -> bool {
         self.lore.about(about).next().is_some()
     }
 
-    fn next_rank(&self, origin: Origin) -> i64 {
-        self.latest_facts(origin, &BTreeSet::new()).next().map_or(0, |it| it.rank).saturating_add(1)
+    fn next_rank(&self, call_id: CallId) -> i64 {
+        self.latest_facts(call_id, &BTreeSet::new())
+            .next()
+            .map_or(0, |it| it.rank)
+            .saturating_add(1)
     }
 
-    pub(super) fn keep(&mut self, origin: Origin, mut fact: Fact) {
+    pub(super) fn keep(&mut self, call_id: CallId, mut fact: Fact) {
         if fact.rank == 0 {
-            fact.rank = self.next_rank(origin);
+            fact.rank = self.next_rank(call_id);
         }
-        if self.lore.insert(origin, fact.clone()) {
-            *self.revisions.entry(origin).or_default() += 1;
+        if self.lore.insert(call_id, fact.clone()) {
+            *self.revisions.entry(call_id).or_default() += 1;
             self.lore_revision += 1;
-            self.saving.note_fact(origin, fact);
+            self.saving.note_fact(call_id, fact);
         }
     }
 }
@@ -255,6 +258,6 @@ enum OldWord {
     Found,
 }
 
-fn old_seat_id(word: OldWord, call: CallId, device: DeviceId, since: ViewNumber) -> NoteId {
-    NoteId::of(Digest::of("muster seat's fact", &(word, call, device, since)))
+fn old_seat_id(word: OldWord, branch_id: BranchId, device: DeviceId, since: ViewNumber) -> NoteId {
+    NoteId::of(Digest::of("muster seat's fact", &(word, branch_id, device, since)))
 }

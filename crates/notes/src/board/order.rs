@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_base::CallId;
+use muster_base::BranchId;
 use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ impl Board {
         let late = self.get(id).filter(|it| it.note.body.length() > 0)?;
         let life = view.and_then(|it| it.seat(&late.note.author)).map(|it| &it.incarnation);
         let is_later = |it: &Held| {
-            it.is_like(late.note.origin, late.note.author, &late.note.body)
+            it.is_like(late.note.call_id, late.note.author, &late.note.body)
                 && late.is_before(it, view).unwrap_or_else(|| {
                     // Only dates are left. They yield to the order of coming, unless the view bears them out.
                     let is_latest = life.is_some_and(|life| it.note.is_by(life));
@@ -50,7 +50,7 @@ impl Board {
 }
 
 impl Held {
-    pub(crate) fn moment(&self) -> Option<(CallId, Moment)> {
+    pub(crate) fn moment(&self) -> Option<(BranchId, Moment)> {
         self.marks.memory.moment
     }
 
@@ -87,7 +87,8 @@ mod tests {
     #[test]
     fn a_text_that_was_sent_again_and_saved_where_it_came_is_restored_in_order() {
         let (identity, name) = (&Identity::from_seed(&[1; 32]), &"Ann".parse().unwrap());
-        let (reader, now, origin) = (DeviceId([2; 32]), Time::default(), CallId([3; 16]).origin());
+        let (reader, now, call_id) =
+            (DeviceId([2; 32]), Time::default(), BranchId([3; 16]).call_id());
         let [mut author, mut old, mut new] = [identity.device(), reader, reader].map(Board::new);
         let texts = [[].into(), [reader].into()].map(|readers| {
             let (incarnation, withheld) = (Incarnation([4; 32]), [].into());
@@ -95,7 +96,7 @@ mod tests {
                 identity,
                 name,
                 incarnation,
-                origin,
+                call_id,
                 view: None,
                 readers,
                 withheld,

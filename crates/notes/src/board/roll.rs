@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Name, Origin, Time};
+use muster_base::{BranchId, CallId, DeviceId, Name, Time};
 use muster_consensus::{Listing, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
@@ -50,15 +50,15 @@ impl Board {
         view: &Arc<View>,
         left_behind: impl Iterator<Item = &'a Listing>,
     ) {
-        let origin = view.call().origin();
+        let call_id = view.branch_id().call_id();
         let left_behind = Vec::from_iter(left_behind.filter(|it| view.lacks(it)).cloned());
         let is_same = |it: &Company| Arc::ptr_eq(&it.view, view) && it.left_behind == left_behind;
-        if self.companies.get(&origin).is_some_and(is_same) {
+        if self.companies.get(&call_id).is_some_and(is_same) {
             return;
         }
         self.vouch(view);
-        let before = self.companies.remove(&origin);
-        for id in Vec::from_iter(self.standing(origin, &Body::ALERT).map(|it| it.note.id())) {
+        let before = self.companies.remove(&call_id);
+        for id in Vec::from_iter(self.standing(call_id, &Body::ALERT).map(|it| it.note.id())) {
             let people = before.iter().flat_map(Company::people);
             let gone = people.filter(|(device, _)| view.seat(device).is_none());
             self.mark(now, id, |marks| {
@@ -68,18 +68,19 @@ impl Board {
                 }
             });
         }
-        self.companies.insert(origin, Company { view: view.clone(), left_behind });
-        self.heed_lore(now, origin);
+        self.companies.insert(call_id, Company { view: view.clone(), left_behind });
+        self.heed_lore(now, call_id);
         self.carry_cancels();
     }
 
     /// Brings the rolls of our standing notes into line with the newest view, and with the call's lore.
-    pub(crate) fn heed_lore(&mut self, now: Time, origin: Origin) {
-        let Some(company) = self.companies.remove(&origin) else { return };
-        for id in Vec::from_iter(self.standing(origin, &Body::ALERT).map(|it| it.note.id())) {
+    pub(crate) fn heed_lore(&mut self, now: Time, call_id: CallId) {
+        let Some(company) = self.companies.remove(&call_id) else { return };
+        for id in Vec::from_iter(self.standing(call_id, &Body::ALERT).map(|it| it.note.id())) {
             self.mark(now, id, |marks| company.note_leavers(&mut marks.more.roll));
         }
-        for note in Vec::from_iter(self.standing(origin, &Body::RollCall).map(|it| it.note.clone()))
+        for note in
+            Vec::from_iter(self.standing(call_id, &Body::RollCall).map(|it| it.note.clone()))
         {
             let (me, id, listed, mut lines) = (self.me, note.id(), self.listed(&note), Roll::new());
             self.mark(now, id, |marks| {
@@ -92,20 +93,20 @@ impl Board {
             lines.into_iter().for_each(|(device, line)| self.note_listed(&note, device, line.name));
             self.tell_roll(id);
         }
-        self.companies.insert(origin, company);
+        self.companies.insert(call_id, company);
     }
 
     /// What we hold of somebody whom `view` bars is from before that, if we have kept our seat.
     fn vouch(&mut self, view: &View) {
-        let origin = view.call().origin();
-        let Some(Company { view: before, .. }) = self.companies.get(&origin) else { return };
+        let call_id = view.branch_id().call_id();
+        let Some(Company { view: before, .. }) = self.companies.get(&call_id) else { return };
         let seat = tenure(view, &self.me);
         if before.barred != view.barred && tenure(before, &self.me) == seat {
             let is_new = |it: &DeviceId| view.barred.contains(it) && !before.barred.contains(it);
             let theirs = self
                 .held
                 .values_mut()
-                .filter(|it| it.note.origin == origin && is_new(&it.note.author));
+                .filter(|it| it.note.call_id == call_id && is_new(&it.note.author));
             theirs.for_each(|held| held.vouched_in = seat);
             self.changes.add_all();
         }
@@ -117,7 +118,7 @@ impl Board {
         let is_lost = |it: &&Held| it.note.author == self.me && it.stands() && it.roll().is_empty();
         let fill = |held: &Held| {
             let (mut roll, company) =
-                (self.first_roll(&held.note), self.companies.get(&held.note.origin));
+                (self.first_roll(&held.note), self.companies.get(&held.note.call_id));
             for device in held.got().iter().chain(held.owed()).chain(held.note.withheld()) {
                 let listed =
                     company.and_then(|it| it.view.absentee(device)).map(|it| it.name.clone());
@@ -136,13 +137,13 @@ impl Board {
     }
 
     /// The person has hung up there.
-    pub fn part(&mut self, call: CallId) {
-        self.companies.retain(|_, it| it.view.call() != call);
+    pub fn part(&mut self, branch_id: BranchId) {
+        self.companies.retain(|_, it| it.view.branch_id() != branch_id);
     }
 
     /// The people of that call who have dropped out.
-    pub(crate) fn dropped_people(&self, origin: Origin) -> impl Iterator<Item = DeviceId> {
-        self.companies.get(&origin).into_iter().flat_map(Company::dropped).map(|it| it.0)
+    pub(crate) fn dropped_people(&self, call_id: CallId) -> impl Iterator<Item = DeviceId> {
+        self.companies.get(&call_id).into_iter().flat_map(Company::dropped).map(|it| it.0)
     }
 
     /// No count of our text is whole without these members, though it is not on its way to them.
@@ -164,13 +165,13 @@ impl Board {
     }
 
     /// Puts `people` on the roll of our alert, who are in reach and can get nothing from its call.
-    pub fn miss(&mut self, now: Time, origin: Origin, people: &[(DeviceId, Option<&Name>)]) {
+    pub fn miss(&mut self, now: Time, call_id: CallId, people: &[(DeviceId, Option<&Name>)]) {
         for &(device, name) in people {
             let Some(name) = name.cloned().or(format!("{device:.8}").parse().ok()) else {
                 continue;
             };
             let lacks = |it: &Held| (!it.roll().contains_key(&device)).then(|| it.note.id());
-            for id in Vec::from_iter(self.standing(origin, &Body::ALERT).filter_map(lacks)) {
+            for id in Vec::from_iter(self.standing(call_id, &Body::ALERT).filter_map(lacks)) {
                 self.mark(now, id, |marks| {
                     _ = marks.more.roll.insert(device, RollLine::new(&name))
                 });
@@ -190,34 +191,34 @@ impl Board {
 
     pub(super) fn tell_roll(&mut self, id: NoteId) {
         if let Some(held) = self.get(id).filter(|it| it.note.body == Body::RollCall) {
-            self.tell(held.note.origin, News::Listed(id, held.roll().keys().copied().collect()));
+            self.tell(held.note.call_id, News::Listed(id, held.roll().keys().copied().collect()));
         }
     }
 
-    pub(crate) fn newest_view(&self, origin: Origin) -> Option<(CallId, ViewNumber)> {
-        self.companies.get(&origin).map(|it| (it.view.call(), it.view.number))
+    pub(crate) fn newest_view(&self, call_id: CallId) -> Option<(BranchId, ViewNumber)> {
+        self.companies.get(&call_id).map(|it| (it.view.branch_id(), it.view.number))
     }
 
     /// The roll of a note that we have just signed.
     pub(super) fn first_roll(&self, note: &Note) -> Roll {
-        let Some(company) = self.companies.get(&note.origin) else { return Roll::new() };
+        let Some(company) = self.companies.get(&note.call_id) else { return Roll::new() };
         let dropped = company.dropped().filter(|(device, _)| *device != self.me);
         match note.body {
             Body::Text(_) => dropped.collect(),
             Body::Alert(_) => {
                 dropped.chain(company.people().filter(|it| note.names(&it.0))).collect()
             }
-            Body::RollCall => self.next_roll(note.origin, &note.ends),
+            Body::RollCall => self.next_roll(note.call_id, &note.ends),
             _ => Roll::new(),
         }
     }
 
     /// The roll of a roll call that `ends` these. One that is called again keeps its missing.
-    pub(super) fn next_roll(&self, origin: Origin, ends: &[NoteId]) -> Roll {
+    pub(super) fn next_roll(&self, call_id: CallId, ends: &[NoteId]) -> Roll {
         let earlier = ends.first().and_then(|id| self.get(*id));
         let missing = earlier.into_iter().flat_map(Held::roll).filter(|it| !it.1.has_left);
         let mut roll = missing.map(|(device, line)| (*device, line.clone())).collect();
-        self.companies.get(&origin).inspect(|it| it.call_over(&mut roll, self.me));
+        self.companies.get(&call_id).inspect(|it| it.call_over(&mut roll, self.me));
         roll
     }
 }
@@ -286,8 +287,8 @@ pub(crate) fn listed(view: &View) -> impl Iterator<Item = DeviceId> {
 }
 
 /// Tells one seat of a device's from any other.
-pub(crate) fn tenure(view: &View, device: &DeviceId) -> Option<(CallId, ViewNumber)> {
-    view.seat(device).map(|seat| (view.call(), seat.since))
+pub(crate) fn tenure(view: &View, device: &DeviceId) -> Option<(BranchId, ViewNumber)> {
+    view.seat(device).map(|seat| (view.branch_id(), seat.since))
 }
 
 impl RollLine {

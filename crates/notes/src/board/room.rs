@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_base::{DeviceId, Origin, Time};
+use muster_base::{CallId, DeviceId, Time};
 
 use super::{Board, Held};
 use crate::note::{Body, Devices, NoteId};
@@ -32,8 +32,8 @@ impl Board {
     }
 
     /// Whether as many of our texts as can be kept wait for any of these `readers`.
-    pub(super) fn is_backlogged(&self, origin: Origin, readers: &Devices) -> bool {
-        let own = self.all().filter(|it| (it.note.origin, it.note.author) == (origin, self.me));
+    pub(super) fn is_backlogged(&self, call_id: CallId, readers: &Devices) -> bool {
+        let own = self.all().filter(|it| (it.note.call_id, it.note.author) == (call_id, self.me));
         own.filter(|it| it.awaited_by().any(|it| readers.contains(it))).count() >= MAX_WAITING
     }
 
@@ -55,17 +55,17 @@ impl Board {
 
     /// Whether somebody may yet be given it. An alert, a roll call or another's cancel is of no use to
     /// those who have gone: if they come back, the call's lore tells them what is over.
-    fn is_missed(&self, held: &Held, listed: &BTreeMap<Origin, Devices>) -> bool {
+    fn is_missed(&self, held: &Held, listed: &BTreeMap<CallId, Devices>) -> bool {
         let outlasts_a_seat =
             !(held.note.body.can_stand() || held.note.body == Body::End) || self.is_own_end(held);
-        match listed.get(&held.note.origin).filter(|_| !outlasts_a_seat) {
+        match listed.get(&held.note.call_id).filter(|_| !outlasts_a_seat) {
             Some(listed) => !held.owed().is_disjoint(listed),
             None => !held.owed().is_empty(),
         }
     }
 
-    fn need_of(&self, held: &Held, listed: &BTreeMap<Origin, Devices>) -> Need {
-        let listed = listed.get(&held.note.origin);
+    fn need_of(&self, held: &Held, listed: &BTreeMap<CallId, Devices>) -> Need {
+        let listed = listed.get(&held.note.call_id);
         let is_awaited = held.awaited_by().any(|it| listed.is_none_or(|all| all.contains(it)));
         if held.stands() && !held.marks.cleared
             || self.is_unsent(held)
@@ -92,8 +92,8 @@ impl Held {
 /// Those of the `notes` that must go, if only the `most` may stay. The call that has most loses its
 /// oldest. Of the older half, those go last that somebody still misses.
 fn excess(notes: Vec<&Held>, most: usize, is_missed: impl Fn(&Held) -> bool) -> Vec<NoteId> {
-    let mut calls = BTreeMap::<Origin, Vec<&Held>>::new();
-    notes.iter().for_each(|held| calls.entry(held.note.origin).or_default().push(held));
+    let mut calls = BTreeMap::<CallId, Vec<&Held>>::new();
+    notes.iter().for_each(|held| calls.entry(held.note.call_id).or_default().push(held));
     let next = |_| {
         let notes = calls.values_mut().max_by_key(|it| it.len())?;
         let older = &notes[..notes.len().div_ceil(2)];
@@ -107,7 +107,7 @@ fn excess(notes: Vec<&Held>, most: usize, is_missed: impl Fn(&Held) -> bool) -> 
 pub(super) mod tests {
     use std::sync::Arc;
 
-    use muster_base::{CallId, Identity};
+    use muster_base::{BranchId, Identity};
 
     use super::*;
     use crate::note::{Content, Note};
@@ -122,11 +122,11 @@ pub(super) mod tests {
 
     /// The `n`th of one author.
     pub fn note(n: u32, body: Body, readers: &[u8]) -> Arc<Note> {
-        let (origin, name) = (CallId([3; 16]).origin(), "Ann".parse().unwrap());
+        let (call_id, name) = (BranchId([3; 16]).call_id(), "Ann".parse().unwrap());
         let readers = vec![(None, readers.iter().map(|it| DeviceId([*it; 32])).collect())];
         let (identity, salt, ends) = (author(), ([4; 8], n), Vec::new());
         let author = identity.device();
-        let content = Content { origin, author, name, stamp: 0, salt, readers, ends, body };
+        let content = Content { call_id, author, name, stamp: 0, salt, readers, ends, body };
         Arc::new(Note::sign(&identity, content))
     }
 
@@ -136,7 +136,7 @@ pub(super) mod tests {
         let notes = [(Body::End, 9), (Body::End, 5), (text.clone(), 9), (text, 2)];
         let notes =
             Vec::from_iter(notes.into_iter().zip(0..).map(|(it, n)| note(n, it.0, &[2, it.1])));
-        let listed = [(notes[0].origin, [2, 5].map(|it| DeviceId([it; 32])).into())].into();
+        let listed = [(notes[0].call_id, [2, 5].map(|it| DeviceId([it; 32])).into())].into();
         let first_to_go = |mut board: Board| {
             notes.iter().for_each(|it| board.add(now, it.clone(), false));
             board.credit(now, notes[3].id(), DeviceId([2; 32]));

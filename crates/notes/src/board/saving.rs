@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Origin, Time, ms, wire};
+use muster_base::{BranchId, CallId, DeviceId, Time, ms, wire};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Doubts, Fact, Held, Marks, Memory, MoreMarks, News};
@@ -42,10 +42,10 @@ enum Change {
     Gone(NoteId),
     /// It follows the note's [`Self::Marks`].
     MoreMarks(NoteId, MoreMarks),
-    Title(CallId, String),
+    Title(BranchId, String),
     /// It follows the note's [`Self::Marks`].
     Memory(NoteId, Memory),
-    Fact(Origin, Fact),
+    Fact(CallId, Fact),
     /// It follows the note's [`Self::Marks`].
     LastSeen(NoteId, (Position, i64)),
     /// It follows the note's [`Self::Marks`].
@@ -75,8 +75,8 @@ impl Saving {
         self.gone.push(id);
     }
 
-    pub fn note_fact(&mut self, origin: Origin, fact: Fact) {
-        self.facts.push(Change::Fact(origin, fact));
+    pub fn note_fact(&mut self, call_id: CallId, fact: Fact) {
+        self.facts.push(Change::Fact(call_id, fact));
         self.due_at = Some(Time::default());
     }
 
@@ -110,19 +110,19 @@ impl Board {
                 Change::Doubts(id, doubts) => {
                     self.get_mut(id).into_iter().for_each(|it| it.marks.doubts.clone_from(&doubts))
                 }
-                Change::Fact(origin, fact) => {
-                    *self.revisions.entry(origin).or_default() += 1;
-                    self.lore.insert(origin, fact);
+                Change::Fact(call_id, fact) => {
+                    *self.revisions.entry(call_id).or_default() += 1;
+                    self.lore.insert(call_id, fact);
                 }
                 Change::Gone(id) => self.remove(id),
-                Change::Title(call, title) => self.set_title(call, title),
+                Change::Title(branch_id, title) => self.set_title(branch_id, title),
             }
         }
         for note in
             Vec::from_iter(self.all().filter(|it| it.marks.more.untold).map(|it| it.note.clone()))
         {
             self.mark_told(now, note.id());
-            self.tell(note.origin, News::Recalled(note));
+            self.tell(note.call_id, News::Recalled(note));
         }
         self.settle_restored(now, are_synced && is_whole);
         is_whole
@@ -247,19 +247,19 @@ impl Board {
         let mut told = Vec::new();
         for place in BTreeSet::from_iter(ids.iter().filter_map(|id| self.place_of(*id))) {
             let Some(held) = self.held.get_mut(&place) else { continue };
-            let (origin, id) = (held.note.origin, held.note.id());
+            let (call_id, id) = (held.note.call_id, held.note.id());
             (held.saved, held.is_refused) = (held.saved || saved, !saved);
-            *self.revisions.entry(origin).or_default() += 1;
+            *self.revisions.entry(call_id).or_default() += 1;
             self.changes.add(id);
             // A full disk must not keep a text from its reader. It only is not counted.
             if !std::mem::replace(&mut held.is_told, true) {
-                self.news.push_back((origin, News::Came(held.note.clone())));
+                self.news.push_back((call_id, News::Came(held.note.clone())));
                 told.push(id);
             }
             if (held.note.author == self.me || held.marks.answered || held.marks.cleared)
                 && !self.saving.awaited.contains(&id)
             {
-                self.news.push_back((origin, News::Saved(id, saved)));
+                self.news.push_back((call_id, News::Saved(id, saved)));
             }
         }
         told.into_iter().for_each(|id| self.mark_told(now, id));
@@ -311,7 +311,7 @@ impl Board {
     }
 
     fn lore(&self) -> Vec<Change> {
-        self.lore.all().map(|(origin, fact)| Change::Fact(origin, fact.clone())).collect()
+        self.lore.all().map(|(call_id, fact)| Change::Fact(call_id, fact.clone())).collect()
     }
 
     /// Each of the `notes` comes with whether the page is to have all of it, and not just its marks.
@@ -322,9 +322,9 @@ impl Board {
         notes: impl Iterator<Item = (&'a Held, bool)>,
     ) -> Vec<u8> {
         changes.extend(gone.into_iter().copied().map(Change::Gone));
-        let mut origins = BTreeSet::new();
+        let mut call_ids = BTreeSet::new();
         for (held, is_whole) in notes {
-            origins.insert(held.note.origin);
+            call_ids.insert(held.note.call_id);
             changes.extend(is_whole.then(|| Change::Note(held.note.clone())));
             if !is_whole || held.marks != self.first_marks(&held.note) {
                 changes.push(Change::Marks(held.note.id(), held.marks.clone()));
@@ -340,8 +340,8 @@ impl Board {
             }
             changes.extend(held.marks.last_seen.map(|it| Change::LastSeen(held.note.id(), it)));
         }
-        let titles = origins.into_iter().filter_map(|origin| self.title(origin).cloned());
-        changes.extend(titles.map(|(call, title)| Change::Title(call, title)));
+        let titles = call_ids.into_iter().filter_map(|call_id| self.title(call_id).cloned());
+        changes.extend(titles.map(|(branch_id, title)| Change::Title(branch_id, title)));
         wire::encode(&changes)
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_base::{CallId, DeviceId, Time};
+use muster_base::{BranchId, DeviceId, Time};
 use muster_consensus::{Stay, StayId, View};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,7 @@ pub(crate) struct Doubts {
 #[derive(Default)]
 pub(crate) struct Inquiry {
     /// The branch in which this process wrote it.
-    pub written_in: Option<CallId>,
+    pub written_in: Option<BranchId>,
     /// Those who are asked how long they have had their seats.
     pub asked: Devices,
     pub answered: Devices,
@@ -119,10 +119,19 @@ mod tests {
     #[test]
     fn a_struck_reader_who_has_the_text_after_all_is_counted() {
         let (identity, name) = (&Identity::from_seed(&[1; 32]), &"Ann".parse().unwrap());
-        let (reader, now, origin) = (DeviceId([2; 32]), Time::default(), CallId([3; 16]).origin());
+        let (reader, now, call_id) =
+            (DeviceId([2; 32]), Time::default(), BranchId([3; 16]).call_id());
         let (incarnation, readers, withheld) = (Incarnation([4; 32]), [reader].into(), [].into());
-        let writer =
-            Writer { identity, name, incarnation, origin, view: None, readers, withheld, stamp: 0 };
+        let writer = Writer {
+            identity,
+            name,
+            incarnation,
+            call_id,
+            view: None,
+            readers,
+            withheld,
+            stamp: 0,
+        };
         let mut board = Board::new(identity.device());
         let id = board.write(now, writer, Body::Text("road".into())).unwrap().id();
         board.strike(now, id, &[reader].into());

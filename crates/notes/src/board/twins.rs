@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Origin, Time};
+use muster_base::{CallId, DeviceId, Time};
 
 use super::{Board, Fact, NoteError, Writer};
 use crate::note::{Body, MAX_ENDED, Note, NoteId};
@@ -18,14 +18,14 @@ impl Board {
         first: &Note,
         is_shared: bool,
     ) -> Result<Arc<Note>, NoteError> {
-        let twin = self.standing(writer.origin, &Body::ALERT).find(|it| it.note.is_twin(first));
-        let twin = twin.filter(|_| self.standing(writer.origin, &Body::ALERT).count() == 1);
+        let twin = self.standing(writer.call_id, &Body::ALERT).find(|it| it.note.is_twin(first));
+        let twin = twin.filter(|_| self.standing(writer.call_id, &Body::ALERT).count() == 1);
         if let Some(note) = twin.map(|it| it.note.clone()) {
             self.save_now(note.id());
             return Ok(note);
         }
         let (mut ends, body) = (
-            self.to_end(writer.origin, &Body::ALERT),
+            self.to_end(writer.call_id, &Body::ALERT),
             Body::alert(first.body.position().filter(|_| is_shared), false)
                 .saying(first.body.text()),
         );
@@ -33,7 +33,7 @@ impl Board {
         let is_separate = |old: &Note| {
             stands_for_another(old) || !replaced.clone().any(|it| it.note.is_twin(old))
         };
-        if self.standing(writer.origin, &Body::ALERT).any(|it| is_separate(&it.note)) {
+        if self.standing(writer.call_id, &Body::ALERT).any(|it| is_separate(&it.note)) {
             ends.insert(0, ends[0]);
             ends.truncate(MAX_ENDED);
         }
@@ -70,9 +70,9 @@ impl Board {
     }
 
     /// The calls of an alert's twins, if their cancels do not show that this one is over.
-    pub(super) fn calls_to_tell(&self, id: NoteId) -> Vec<Origin> {
+    pub(super) fn calls_to_tell(&self, id: NoteId) -> Vec<CallId> {
         let is_apart = self.get(id).is_some_and(|it| stands_for_another(&it.note));
-        self.twins(id).filter(|_| is_apart).map(|it| it.origin).collect()
+        self.twins(id).filter(|_| is_apart).map(|it| it.call_id).collect()
     }
 
     /// What goes with a note that is over, or ends another: the fact of that, and of the end of such twins.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_base::{Buckets, DeviceId, Identity, Incarnation, Name, Origin, Time};
+use muster_base::{Buckets, CallId, DeviceId, Identity, Incarnation, Name, Time};
 use muster_consensus::{MAX_MEMBERS, View};
 
 use super::{Board, Doubts, Held, MAX_HELD};
@@ -25,7 +25,7 @@ pub struct Writer<'a> {
     /// Its incarnation in the call, which no other life of it has had.
     pub incarnation: Incarnation,
     /// The call.
-    pub origin: Origin,
+    pub call_id: CallId,
     /// Its newest view there.
     pub view: Option<&'a View>,
     /// The others whom that seats, and who may hear it.
@@ -77,14 +77,14 @@ pub enum NoteError {
 /// many authors together are held to a rate too.
 #[derive(Default)]
 pub(super) struct Allowance {
-    own: Buckets<Origin, BURST, NOTE_COST>,
-    receipts: Buckets<Origin, 4_000, 150>,
+    own: Buckets<CallId, BURST, NOTE_COST>,
+    receipts: Buckets<CallId, 4_000, 150>,
 }
 
 impl Allowance {
     pub fn count(&mut self, now: Time, note: &Note) {
         let cost = note.readers().count().max(LEAST_RECEIPTS);
-        self.receipts.take(now, note.origin, cost.min(self.receipts.level(now, &note.origin)));
+        self.receipts.take(now, note.call_id, cost.min(self.receipts.level(now, &note.call_id)));
     }
 }
 
@@ -106,7 +106,7 @@ impl Board {
                 return Err(NoteError::Nowhere);
             }
             Body::Alert(_) => {
-                let last = self.standing(writer.origin, &body).last();
+                let last = self.standing(writer.call_id, &body).last();
                 let is_fresh = |it: &&Held| {
                     it.note.is_by(&writer.incarnation)
                         && (now - it.came_at).as_millis() < 1_000
@@ -118,22 +118,22 @@ impl Board {
                     return Ok(note);
                 }
             }
-            Body::Text(_) if self.is_backlogged(writer.origin, &writer.readers) => {
+            Body::Text(_) if self.is_backlogged(writer.call_id, &writer.readers) => {
                 return Err(NoteError::TooManyWait);
             }
             Body::Text(_) | Body::RollCall => self.spend(now, &writer, &body)?,
             Body::End | Body::Missed { .. } | Body::Position(_) => {}
         }
-        let mut ends = self.to_end(writer.origin, &body);
+        let mut ends = self.to_end(writer.call_id, &body);
         if matches!(body, Body::Alert(_)) {
             // An old disk may hold one whose cancel it has lost, and would show both.
-            let over = self.all().rev().filter(|it| it.is_like(writer.origin, self.me, &body));
+            let over = self.all().rev().filter(|it| it.is_like(writer.call_id, self.me, &body));
             let over = Vec::from_iter(over.map(|it| it.note.id()).filter(|id| !ends.contains(id)));
             ends.extend(over);
             ends.truncate(MAX_ENDED);
         } else if body == Body::RollCall {
             // So its missing outlast our disk.
-            let roll = self.next_roll(writer.origin, &ends).into_keys();
+            let roll = self.next_roll(writer.call_id, &ends).into_keys();
             writer
                 .withheld
                 .extend(roll.filter(|it| !writer.readers.contains(it)).take(MAX_MEMBERS));
@@ -149,7 +149,7 @@ impl Board {
         mut writer: Writer,
         like: &Body,
     ) -> Result<Arc<Note>, NoteError> {
-        let ends = self.to_end(writer.origin, like);
+        let ends = self.to_end(writer.call_id, like);
         let ended = ends.iter().filter_map(|id| self.get(*id));
         for device in ended.flat_map(|held| held.got().iter().chain(held.owed())) {
             if writer.readers.len() + writer.withheld.len() < MAX_READERS {
@@ -158,9 +158,9 @@ impl Board {
         }
         let &last = ends.first().ok_or(NoteError::NoSuchNote)?;
         // Somebody may have only a raising that is too old for the note to name.
-        let all = self.all().filter(|it| it.is_like(writer.origin, self.me, like));
+        let all = self.all().filter(|it| it.is_like(writer.call_id, self.me, like));
         for id in Vec::from_iter(all.map(|it| it.note.id()).chain(ends.iter().copied())) {
-            self.cancel(writer.identity, writer.origin, id, (last, writer.stamp));
+            self.cancel(writer.identity, writer.call_id, id, (last, writer.stamp));
         }
         let end = self.sign(now, writer, ends, Body::End);
         self.carry_cancels();
@@ -174,7 +174,7 @@ impl Board {
         writer: Writer,
         id: NoteId,
     ) -> Result<Vec<DeviceId>, NoteError> {
-        let is_ours = |it: &&Held| it.is_like(writer.origin, self.me, &Body::Text(String::new()));
+        let is_ours = |it: &&Held| it.is_like(writer.call_id, self.me, &Body::Text(String::new()));
         let held = self.get(id).filter(is_ours).ok_or(NoteError::NoSuchNote)?;
         let seated = writer.readers.union(&writer.withheld);
         let away = Vec::from_iter(seated.filter(|it| !held.is_meant_for(it)).copied());
@@ -186,35 +186,35 @@ impl Board {
 
     fn spend(&mut self, now: Time, writer: &Writer, body: &Body) -> Result<(), NoteError> {
         let readers = &writer.readers | &writer.withheld;
-        let (origin, receipts) = (writer.origin, readers.len().max(LEAST_RECEIPTS));
+        let (call_id, receipts) = (writer.call_id, readers.len().max(LEAST_RECEIPTS));
         // All may write at once, before any has heard of the others' notes. The board must hold those.
         let share = (BURST * readers.len()).div_ceil(MAX_HELD - MAX_HELD / 10);
         let cost = |body: &Body| (NOTE_COST + body.length()).max(share);
         // Nor may they pile up where they leave more slowly than the allowance grows.
         let waits = |held: &&Held| {
-            held.is_like(origin, self.me, body)
+            held.is_like(call_id, self.me, body)
                 && body.length() > 0
                 && held.got().is_empty()
                 && !held.has_left
                 && !held.owed().is_disjoint(&readers)
         };
         let waiting: usize = self.held.values().filter(waits).map(|it| cost(&it.note.body)).sum();
-        if self.allowance.own.level(now, &origin).min(BURST.saturating_sub(waiting)) < cost(body) {
+        if self.allowance.own.level(now, &call_id).min(BURST.saturating_sub(waiting)) < cost(body) {
             return Err(NoteError::TooOften);
-        } else if self.allowance.receipts.level(now, &origin) < receipts {
+        } else if self.allowance.receipts.level(now, &call_id) < receipts {
             return Err(NoteError::TooBusy);
         }
-        self.allowance.own.take(now, origin, cost(body));
+        self.allowance.own.take(now, call_id, cost(body));
         Ok(())
     }
 
-    pub(super) fn standing(&self, origin: Origin, like: &Body) -> impl Iterator<Item = &Held> {
-        self.all_standing().filter(move |held| held.is_like(origin, self.me, like))
+    pub(super) fn standing(&self, call_id: CallId, like: &Body) -> impl Iterator<Item = &Held> {
+        self.all_standing().filter(move |held| held.is_like(call_id, self.me, like))
     }
 
     /// What stands, and what that has replaced: some may have only the latter.
-    pub(super) fn to_end(&self, origin: Origin, like: &Body) -> Vec<NoteId> {
-        let standing = self.standing(origin, like).map(|held| &held.note);
+    pub(super) fn to_end(&self, call_id: CallId, like: &Body) -> Vec<NoteId> {
+        let standing = self.standing(call_id, like).map(|held| &held.note);
         let ids =
             standing.flat_map(|note| [note.id()].into_iter().chain(note.ends.iter().copied()));
         ids.take(MAX_ENDED).collect()
@@ -234,8 +234,8 @@ impl Board {
         ends: Vec<NoteId>,
         body: Body,
     ) -> Arc<Note> {
-        let Writer { identity, name, origin, view, readers, withheld, stamp, .. } = writer;
-        let texts = self.held.values().rev().filter(|held| held.is_like(origin, self.me, &body));
+        let Writer { identity, name, call_id, view, readers, withheld, stamp, .. } = writer;
+        let texts = self.held.values().rev().filter(|held| held.is_like(call_id, self.me, &body));
         let unsettled =
             Vec::from_iter(texts.filter(|it| body.length() > 0 && !it.owed().is_empty()));
         let in_sets = |readers: Devices| {
@@ -250,7 +250,7 @@ impl Board {
         let (withheld, mut readers) = (in_sets(&withheld - &readers), in_sets(readers));
         readers.extend((!withheld.is_empty()).then(Default::default).into_iter().chain(withheld));
         let (author, name) = (self.me, name.clone());
-        let content = Content { origin, author, name, stamp, salt, readers, ends, body };
+        let content = Content { call_id, author, name, stamp, salt, readers, ends, body };
         let note = Arc::new(Note::sign(identity, content));
         let roll = self.first_roll(&note);
         self.add(now, note.clone(), false);
@@ -259,7 +259,7 @@ impl Board {
             held.age_at_coming = Some(Default::default());
             if note.body.length() > 0 {
                 held.marks.doubts = Doubts::new(view, held.owed().iter());
-                held.inquiry.written_in = view.map(View::call);
+                held.inquiry.written_in = view.map(View::branch_id);
             }
         }
         self.tell_roll(note.id());

@@ -48,7 +48,8 @@ impl Courier {
     /// Gives the reply.
     pub(super) fn take_errands(&self, cx: &mut Scope, view: &View, receipts: Vec<Receipt>) -> Word {
         for &Receipt { id, device, answered } in receipts.iter().take(BATCH) {
-            let is_welcome = |it: &&mut Held| it.note.origin == cx.origin && (cx.may_hear)(&device);
+            let is_welcome =
+                |it: &&mut Held| it.note.call_id == cx.call_id && (cx.may_hear)(&device);
             let Some(held) = cx.board.get_mut(id).filter(is_welcome) else { continue };
             if held.note.author != self.me.0 {
                 held.add_errand(device, answered);

@@ -405,7 +405,7 @@ impl Courier {
                 |device: &DeviceId| !is_sealed_twice || to.iter().any(|it| it.device == *device);
             let news =
                 News::Sealed(note.id(), view.number, view.hash(), all.filter(opens).collect());
-            cx.board.tell(cx.origin, news);
+            cx.board.tell(cx.call_id, news);
         }
         let words = Vec::from_iter(
             notes.iter().map(|it| Word::give(cx.now, view, it, cx.board, &self.me.0)),

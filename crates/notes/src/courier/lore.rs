@@ -31,7 +31,7 @@ pub(super) struct Knowledge {
 
 impl Courier {
     pub(super) fn hand_on(&mut self, cx: &mut Scope, view: &View, members: &Members) {
-        if cx.board.facts(cx.origin).next().is_none() {
+        if cx.board.facts(cx.call_id).next().is_none() {
             return;
         }
         self.look_later(cx.now);
@@ -51,12 +51,12 @@ impl Courier {
         if knowledge.is_whole_at == Some(lore) {
             return true;
         }
-        if cx.board.latest_facts(cx.origin, &knowledge.prints).next().is_none() {
+        if cx.board.latest_facts(cx.call_id, &knowledge.prints).next().is_none() {
             knowledge.is_whole_at = Some(lore);
             return true;
         }
         let on_their_way = on_their_way(cx, &seat.device, since);
-        let unknown = cx.board.latest_facts(cx.origin, &knowledge.prints);
+        let unknown = cx.board.latest_facts(cx.call_id, &knowledge.prints);
         let batch = BATCHES[usize::from(!knowledge.prints.is_empty())];
         let facts = unknown.filter(|it| !on_their_way.contains(&it.about)).take(batch);
         let facts = Vec::from_iter(facts.cloned());
@@ -80,27 +80,27 @@ impl Courier {
     pub(super) fn take_lore(&mut self, cx: &mut Scope, from: &Seat, facts: &[Fact]) -> Word {
         let facts = &facts[..facts.len().min(BATCHES[1])];
         let before = cx.board.lore_revision();
-        cx.board.learn(cx.now, cx.origin, facts);
+        cx.board.learn(cx.now, cx.call_id, facts);
         if cx.board.lore_revision() != before {
-            cx.board.heed_lore(cx.now, cx.origin);
+            cx.board.heed_lore(cx.now, cx.call_id);
         }
         let prints = Vec::from_iter(facts.iter().map(Fact::print));
         self.contact(from).knowledge.prints.extend(&prints);
-        Word::Learnt(prints, cx.board.sum_of_facts(cx.origin))
+        Word::Learnt(prints, cx.board.sum_of_facts(cx.call_id))
     }
 
     pub(super) fn take_learnt(&mut self, cx: &mut Scope, from: &Seat, some: &[NoteId], all: u64) {
-        let is_same = all == cx.board.sum_of_facts(cx.origin);
-        let ours = cx.board.facts(cx.origin).map(Fact::print);
+        let is_same = all == cx.board.sum_of_facts(cx.call_id);
+        let ours = cx.board.facts(cx.call_id).map(Fact::print);
         let prints = &mut self.contact(from).knowledge.prints;
         *prints = ours.filter(|it| is_same || some.contains(it) || prints.contains(it)).collect();
-        cx.board.note_carried(cx.now, cx.origin, from.device, prints);
+        cx.board.note_carried(cx.now, cx.call_id, from.device, prints);
     }
 }
 
 /// Those whose ending came while this reader of it was in touch. That bears the fact too.
 fn on_their_way(cx: &Scope, reader: &DeviceId, since: Time) -> BTreeSet<NoteId> {
-    let ends = cx.board.notes(cx.origin).filter(|it| it.note.body == Body::End);
+    let ends = cx.board.notes(cx.call_id).filter(|it| it.note.body == Body::End);
     let ends = ends.rev().take_while(|it| since <= it.came_at).filter(|it| it.is_for(reader));
     ends.filter_map(|it| it.note.ends.first().copied()).collect()
 }

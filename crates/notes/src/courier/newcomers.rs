@@ -32,8 +32,8 @@ impl Courier {
     ) {
         let own = cx.board.pick(open).filter(|it| it.note.author == self.me.0 && it.has_doubts());
         // A branch that the person has hung up may be held for its vote, with a list from before the text.
-        let current = cx.board.newest_view(cx.origin).map(|it| it.0);
-        let own = own.filter(|it| current.or(it.inquiry.written_in) == Some(view.call()));
+        let current = cx.board.newest_view(cx.call_id).map(|it| it.0);
+        let own = own.filter(|it| current.or(it.inquiry.written_in) == Some(view.branch_id()));
         let own = Vec::from_iter(own.map(|it| it.note.id()));
         for &id in &own {
             cx.board.strike_leavers(cx.now, id, view, cx.has_ended);
@@ -84,7 +84,7 @@ impl Courier {
         };
         held.inquiry.asked.remove(&from.device);
         held.inquiry.answered.insert(from.device);
-        let was_there = held.inquiry.written_in == Some(view.call())
+        let was_there = held.inquiry.written_in == Some(view.branch_id())
             && held.own_age(cx.now).is_some_and(|age| age <= time - time / DRIFT);
         // If we have been away, it may have had another seat before this one.
         let came_later = time < age - age / DRIFT && self.has_stayed_since(held);
@@ -99,7 +99,7 @@ impl Courier {
     /// In a healthy call most have only just come, so they are not counted until they have been asked.
     fn find_newcomers(&self, cx: &mut Scope, id: NoteId, view: &View, members: &Members) {
         let dropped =
-            Vec::from_iter(cx.board.dropped_people(cx.origin).filter(|it| *it != self.me.0));
+            Vec::from_iter(cx.board.dropped_people(cx.call_id).filter(|it| *it != self.me.0));
         let Some(held) = cx.board.get_mut(id) else { return };
         let is_open = held.marks.doubts.is_open;
         let is_new = |it: &DeviceId| !held.is_meant_for(it) && !held.inquiry.answered.contains(it);
@@ -114,7 +114,7 @@ impl Courier {
 
     /// Whether we have had one seat ever since this process wrote the text.
     fn has_stayed_since(&self, held: &Held) -> bool {
-        held.inquiry.written_in == self.newest.as_ref().map(|it| it.call())
+        held.inquiry.written_in == self.newest.as_ref().map(|it| it.branch_id())
             && self.seated.is_some_and(|(_, since)| since <= held.came_at)
     }
 

@@ -110,7 +110,7 @@ impl Courier {
     }
 
     fn read(&mut self, cx: &mut Scope, letter: &mut Letter, word: Word) {
-        let (now, origin, from) = (cx.now, cx.origin, letter.from);
+        let (now, call_id, from) = (cx.now, cx.call_id, letter.from);
         let id = match word {
             Word::Give(..) | Word::Offers(_) | Word::Lore(_) if !(cx.is_heard)(&from.device) => {
                 return;
@@ -141,7 +141,7 @@ impl Courier {
             | Word::Gone(id)
             | Word::Offers(id) => id,
         };
-        let held = cx.board.get(id).filter(|held| held.note.origin == origin);
+        let held = cx.board.get(id).filter(|held| held.note.call_id == call_id);
         let author = held.map(|held| held.note.author);
         let (is_ours, stands) = (author == Some(self.me.0), held.is_some_and(Held::stands));
         match word {
@@ -227,7 +227,7 @@ impl Courier {
                     };
                     letter
                         .replies
-                        .extend(cx.board.notes(origin).any(is_next).then_some(Word::Gone(id)));
+                        .extend(cx.board.notes(call_id).any(is_next).then_some(Word::Gone(id)));
                 }
             },
             Word::Offers(_) if !cx.board.has_had(id) => letter.replies.push(Word::Wants(id)),
@@ -260,7 +260,7 @@ impl Courier {
             || author == me
             || content.is_for(&me)
             || content.body.is_urgent() && !is_shut_out;
-        let is_welcome = content.origin == cx.origin
+        let is_welcome = content.call_id == cx.call_id
             && is_for_us
             && !(letter.is_old && matches!(content.body, Body::Position(_)))
             && match is_shut_out {
@@ -305,7 +305,7 @@ impl Courier {
                 }
                 if author == me {
                     cx.board.fill_lost_rolls(cx.now);
-                    cx.board.heed_lore(cx.now, cx.origin);
+                    cx.board.heed_lore(cx.now, cx.call_id);
                     cx.board.given_back.push(id);
                 }
                 cx.board.strike(cx.now, id, struck);

@@ -33,7 +33,7 @@ impl Courier {
 
     /// An author counts only receipts, so it takes none.
     pub(super) fn take_tally(&mut self, cx: &mut Scope, view: &View, id: NoteId, tally: &Tally) {
-        let is_anothers = |it: &&Held| it.note.origin == cx.origin && it.note.author != self.me.0;
+        let is_anothers = |it: &&Held| it.note.call_id == cx.call_id && it.note.author != self.me.0;
         let Some(held) = cx.board.get(id).filter(is_anothers) else { return };
         let lacking = tally.lacking.unpack(view);
         let mut others = lacking.iter().filter(|it| **it != self.me.0 && held.is_for(it));

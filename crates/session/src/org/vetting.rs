@@ -1,6 +1,6 @@
 //! Who in a call is who they say, as this device's organisation has it.
 
-use muster_node::{CallId, CallStatus, Peer};
+use muster_node::{BranchId, CallStatus, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::news::{CardHolder, Disowned};
@@ -23,12 +23,12 @@ pub struct Vetting {
 }
 
 impl Vetting {
-    pub fn new(peer: &Peer, call: CallId) -> Self {
+    pub fn new(peer: &Peer, branch_id: BranchId) -> Self {
         Self {
             enrolled: peer.card().is_some(),
-            verified: peer.verified(call).iter().map(CardHolder::showing).collect(),
-            guests: peer.guests(call).iter().map(ToString::to_string).collect(),
-            revoked: peer.revoked_listeners(call).iter().map(Disowned::of).collect(),
+            verified: peer.verified(branch_id).iter().map(CardHolder::showing).collect(),
+            guests: peer.guests(branch_id).iter().map(ToString::to_string).collect(),
+            revoked: peer.revoked_listeners(branch_id).iter().map(Disowned::of).collect(),
             barred: Vec::new(),
         }
     }
@@ -36,7 +36,7 @@ impl Vetting {
     pub fn barred(peer: &Peer, status: &CallStatus) -> Vec<String> {
         // The saved view may not list them yet.
         let names = || status.view.iter().flat_map(|view| &view.seats).map(|seat| &seat.name);
-        let barred = peer.barred_listeners(status.call);
+        let barred = peer.barred_listeners(status.branch_id);
         barred.iter().map(|seat| label_among(names(), &seat.name, seat.device)).collect()
     }
 

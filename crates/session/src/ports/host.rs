@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::str::FromStr;
 
 use jiff::{SignedDuration, Timestamp};
-use muster_node::{Context, DeviceId, Origin, Position, Time};
+use muster_node::{CallId, Context, DeviceId, Position, Time};
 
 use crate::network::Via;
 
@@ -105,7 +105,7 @@ pub trait MapPort: Send {
 /// What a map is to show of one person or alert.
 pub struct MapEvent {
     pub device: DeviceId,
-    pub origin: Origin,
+    pub call_id: CallId,
     pub marker: Marker,
     pub xml: String,
     /// The address that the peer listens on. Multicast goes to the networks of that.

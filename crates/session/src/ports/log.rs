@@ -4,30 +4,30 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use muster_node::{
-    CallId, DeviceId, Event, Incarnation, Note, NoteNews, Order, OrderNews, Peer, Time, View,
+    BranchId, DeviceId, Event, Incarnation, Note, NoteNews, Order, OrderNews, Peer, Time, View,
 };
 
 use super::Recording;
 use crate::report::OrderCountReport;
 
 /// Stands for the call of what has happened in none.
-pub const NOWHERE: CallId = CallId([0; 16]);
+pub const NOWHERE: BranchId = BranchId([0; 16]);
 
 /// The log of one peer.
 pub trait LogPort: Send {
     /// Takes the views of the saved calls, before any event.
     fn resume(&mut self, peer: &Peer, saved: Vec<Arc<View>>);
 
-    fn handle_event(&mut self, peer: &Peer, call: CallId, event: &Event);
+    fn handle_event(&mut self, peer: &Peer, branch_id: BranchId, event: &Event);
 
     /// Writes what is newly known of the people of `view`. Call it about once a second.
-    fn vet(&mut self, peer: &Peer, call: CallId, view: &View);
+    fn vet(&mut self, peer: &Peer, branch_id: BranchId, view: &View);
 
     /// The call is over for this device, whether or not the others have recorded that.
-    fn end(&mut self, call: CallId);
+    fn end(&mut self, branch_id: BranchId);
 
-    /// Whether a row of `call` can be told without its speaker being [introduced](Self::introduce).
-    fn knows(&self, call: CallId) -> bool;
+    /// Whether a row of `branch_id` can be told without its speaker being [introduced](Self::introduce).
+    fn knows(&self, branch_id: BranchId) -> bool;
 
     /// Names a speaker who is about to be heard through a `view` that the log may never be told of.
     fn introduce(&mut self, view: &View, device: DeviceId);
@@ -37,7 +37,7 @@ pub trait LogPort: Send {
     fn handle_frame(
         &mut self,
         now: Time,
-        talker: (CallId, DeviceId),
+        talker: (BranchId, DeviceId),
         sequence: u32,
         incarnation: &dyn Fn() -> Option<Incarnation>,
     ) -> (jiff::Timestamp, &mut Option<Box<dyn Recording>>);
@@ -46,13 +46,18 @@ pub trait LogPort: Send {
     fn handle_recording(&mut self);
 
     /// A press has been made here, or has been heard to have begun at that frame of that voice.
-    fn handle_urgent(&mut self, call: CallId, speaker: DeviceId, first: Option<(Incarnation, u32)>);
+    fn handle_urgent(
+        &mut self,
+        branch_id: BranchId,
+        speaker: DeviceId,
+        first: Option<(Incarnation, u32)>,
+    );
 
     /// A press is known by its `alert`: it was made here, or is `late` and was not heard.
-    fn handle_press(&mut self, peer: &Peer, call: CallId, alert: &Note, late: bool);
+    fn handle_press(&mut self, peer: &Peer, branch_id: BranchId, alert: &Note, late: bool);
 
     /// Writes the fact that this `news` tells of. The board is ahead of its news, and may have later ones.
-    fn handle_note(&mut self, peer: &Peer, call: CallId, news: &NoteNews);
+    fn handle_note(&mut self, peer: &Peer, branch_id: BranchId, news: &NoteNews);
 
     /// A deputy has signed this, and the device has just got it.
     fn handle_deed(&mut self, change: crate::org::plan::Change);

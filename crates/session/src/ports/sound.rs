@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use jiff::Timestamp;
-use muster_node::{CallId, Context, DeviceId, Frame, Kind, Time};
+use muster_node::{BranchId, Context, DeviceId, Frame, Kind, Time};
 use muster_voice::{Clip, Route, Talk, Tone};
 
 use crate::failure::Failure;
@@ -106,7 +106,7 @@ pub trait Recording: Send {
 /// Who spoke where, and when.
 pub struct Label {
     pub time: Timestamp,
-    pub call: CallId,
+    pub branch_id: BranchId,
     /// The call's name.
     pub channel: String,
     pub device: DeviceId,

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use muster_node::{CallId, DeviceId, Origin, Time};
+use muster_node::{BranchId, CallId, DeviceId, Time};
 
 use crate::failure::{Failure, Reason};
 use crate::report::{HowEnded, Report};
@@ -25,14 +25,14 @@ pub struct Readers {
     /// Waiters that have had their answer, and are let go once it is known whether the peer stays.
     answered: Vec<Subscriber>,
     /// See [`Self::deciders`].
-    deciders: Vec<(CallId, Waiter)>,
+    deciders: Vec<(BranchId, Waiter)>,
     /// For the screens, which may open only after it has happened. The next review dates each.
     news: VecDeque<(Option<Time>, Arc<Report>)>,
 }
 
 /// A command that has not finished.
 pub struct Waiter {
-    pub call: Origin,
+    pub call: CallId,
     pub until: Until,
     pub sink: Subscriber,
 }
@@ -95,10 +95,10 @@ impl Readers {
         self.waiters.push(waiter);
     }
 
-    pub fn awaits_ticket(&self, call: CallId) -> bool {
+    pub fn awaits_ticket(&self, branch_id: BranchId) -> bool {
         self.waiters
             .iter()
-            .any(|it| it.call == call.origin() && matches!(it.until, Until::Ticket(_)))
+            .any(|it| it.call == branch_id.call_id() && matches!(it.until, Until::Ticket(_)))
     }
 
     /// Whether a command waits for something that takes looking for. A seat is announced, and on a
@@ -118,12 +118,12 @@ impl Readers {
     }
 
     /// The calls in which a command waits for this.
-    pub fn awaited(&self, until: Until) -> Vec<Origin> {
+    pub fn awaited(&self, until: Until) -> Vec<CallId> {
         self.waiters.iter().filter(|waiter| waiter.until == until).map(|w| w.call).collect()
     }
 
     /// Those in which every such command has been stopped.
-    pub fn abandoned(&self, until: Until) -> Vec<Origin> {
+    pub fn abandoned(&self, until: Until) -> Vec<CallId> {
         let is_running = |it: &Waiter| it.until == until && !it.sink.is_abandoned();
         let mut calls = self.awaited(until);
         calls.retain(|call| !self.waiters.iter().any(|it| it.call == *call && is_running(it)));
@@ -158,18 +158,18 @@ impl Readers {
         fresh.map(|(_, report)| report.clone()).collect()
     }
 
-    /// Tells the followers, and the commands that wait for this news of `call`.
-    pub fn tell(&mut self, call: CallId, report: Report) {
+    /// Tells the followers, and the commands that wait for this news of `branch_id`.
+    pub fn tell(&mut self, branch_id: BranchId, report: Report) {
         let report = Arc::new(report);
         self.announce(report.clone());
-        self.answer(call, report);
+        self.answer(branch_id, report);
     }
 
     /// Tells only those commands.
-    pub fn answer(&mut self, call: CallId, report: Arc<Report>) {
+    pub fn answer(&mut self, branch_id: BranchId, report: Arc<Report>) {
         let finished = self.waiters.extract_if(.., |waiter| {
             let finishes = match (waiter.until, &*report) {
-                _ if waiter.call != call.origin() => return false,
+                _ if waiter.call != branch_id.call_id() => return false,
                 (_, Report::Refused { .. }) | (Until::Muted, Report::Held { .. }) => false,
                 (Until::Ended, Report::Unsent { .. }) => false,
                 (Until::Counted(subject, _), Report::Poll(poll))
@@ -194,7 +194,7 @@ impl Readers {
         for waiter in finished {
             match waiter.until {
                 Until::Counted(..) | Until::LetIn(..) | Until::Ended => {
-                    self.deciders.push((call, waiter))
+                    self.deciders.push((branch_id, waiter))
                 }
                 _ => self.answered.push(waiter.sink),
             }
@@ -202,15 +202,21 @@ impl Readers {
     }
 
     /// Says that a call is over. Whoever waited for anything else has waited in vain.
-    pub fn end(&mut self, call: CallId, name: &str, how: HowEnded, failure: Option<&Failure>) {
+    pub fn end(
+        &mut self,
+        branch_id: BranchId,
+        name: &str,
+        how: HowEnded,
+        failure: Option<&Failure>,
+    ) {
         let (why, call_name) = (failure.cloned(), name.to_owned());
-        self.tell(call, Report::Ended { how, why, call: call.to_string(), call_name });
+        self.tell(branch_id, Report::Ended { how, why, call: branch_id.to_string(), call_name });
         let hung_up = Reason::NotPossible.because("this peer has hung up");
-        self.fail(|waiter| waiter.call == call.origin(), failure.unwrap_or(&hung_up));
+        self.fail(|waiter| waiter.call == branch_id.call_id(), failure.unwrap_or(&hung_up));
     }
 
     /// Each `leave` whose call has ended, and each answer that is counted. They have yet to hear whether that is saved.
-    pub fn deciders(&mut self) -> &mut Vec<(CallId, Waiter)> {
+    pub fn deciders(&mut self) -> &mut Vec<(BranchId, Waiter)> {
         &mut self.deciders
     }
 
@@ -221,33 +227,37 @@ impl Readers {
         untried.filter_map(|it| Some((due(&it)?, it))).collect()
     }
 
-    /// Tells each `leave` of `call` that a join has overtaken it.
-    pub fn fail_leavers(&mut self, call: CallId) {
+    /// Tells each `leave` of `branch_id` that a join has overtaken it.
+    pub fn fail_leavers(&mut self, branch_id: BranchId) {
         let failure = Reason::NotPossible.because("this device has joined the call again");
-        self.fail(|waiter| waiter.call == call.origin() && waiter.until == Until::Ended, &failure);
+        self.fail(
+            |waiter| waiter.call == branch_id.call_id() && waiter.until == Until::Ended,
+            &failure,
+        );
     }
 
-    /// Tells each `say` on `call` that the rest of its message will not go out.
-    pub fn fail_messages(&mut self, call: CallId, failure: &Failure) {
+    /// Tells each `say` on `branch_id` that the rest of its message will not go out.
+    pub fn fail_messages(&mut self, branch_id: BranchId, failure: &Failure) {
         self.fail(
-            |waiter| waiter.call == call.origin() && matches!(waiter.until, Until::Said(_)),
+            |waiter| waiter.call == branch_id.call_id() && matches!(waiter.until, Until::Said(_)),
             failure,
         );
     }
 
-    /// Lets go of the commands that wait for this in `call`, with nothing more to tell them.
-    pub fn dismiss(&mut self, call: CallId, until: Until) {
-        let done = self.waiters.extract_if(.., |it| it.call == call.origin() && it.until == until);
+    /// Lets go of the commands that wait for this in `branch_id`, with nothing more to tell them.
+    pub fn dismiss(&mut self, branch_id: BranchId, until: Until) {
+        let done =
+            self.waiters.extract_if(.., |it| it.call == branch_id.call_id() && it.until == until);
         self.answered.extend(done.map(|waiter| waiter.sink));
     }
 
-    /// Tells each `regroup` of `call` that it has led to `successor`.
-    pub fn answer_regroups(&mut self, call: CallId, successor: CallId) {
+    /// Tells each `regroup` of `branch_id` that it has led to `successor`.
+    pub fn answer_regroups(&mut self, branch_id: BranchId, successor: BranchId) {
         let asked = |it: &mut Waiter| {
-            it.call == call.origin() && matches!(it.until, Until::Moved(_) | Until::Tried(_))
+            it.call == branch_id.call_id() && matches!(it.until, Until::Moved(_) | Until::Tried(_))
         };
         for mut waiter in self.waiters.extract_if(.., asked) {
-            waiter.sink.send(super::events::moved(call, successor));
+            waiter.sink.send(super::events::moved(branch_id, successor));
             self.answered.push(waiter.sink);
         }
     }
@@ -360,7 +370,7 @@ mod tests {
         readers.follow(sink);
         for _ in 0..100 {
             readers.follow(Subscriber::new().0);
-            let (call, until) = (CallId([0; 16]).origin(), Until::Seated);
+            let (call, until) = (BranchId([0; 16]).call_id(), Until::Seated);
             readers.wait(Waiter { call, until, sink: Subscriber::new().0 });
         }
         assert_eq!((readers.followers.len(), readers.waiters.len()), (2, 1));
@@ -368,7 +378,7 @@ mod tests {
 
     #[test]
     fn a_regroup_that_waits_for_the_disk_outlasts_its_reader() {
-        let (mut readers, call) = (Readers::default(), CallId([0; 16]).origin());
+        let (mut readers, call) = (Readers::default(), BranchId([0; 16]).call_id());
         for until in [Until::Tried(Time::default()), Until::Seated] {
             readers.wait(Waiter { call, until, sink: Subscriber::new().0 });
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Refusal, Time, View,
+    BranchId, CallStatus, Channel, Context, DeviceId, Name, Phase, Refusal, Time, View,
 };
 
 use super::questions::Questions;
@@ -58,7 +58,7 @@ pub struct ShownCall {
 
 /// The branch that the person is in. A move begins it afresh.
 pub struct ShownBranch {
-    pub id: CallId,
+    pub id: BranchId,
     /// Whether the peer has moved here from a seat on the channel.
     pub follows_seat: bool,
     /// When a newcomer was last known to be answered.
@@ -102,7 +102,7 @@ pub enum CallStage {
 }
 
 impl ShownBranch {
-    pub fn new(id: CallId) -> Self {
+    pub fn new(id: BranchId) -> Self {
         Self {
             id,
             follows_seat: false,
@@ -123,7 +123,7 @@ impl ShownBranch {
 }
 
 impl ShownCall {
-    pub fn new(id: CallId, stage: CallStage) -> Self {
+    pub fn new(id: BranchId, stage: CallStage) -> Self {
         Self {
             stage,
             branch: ShownBranch::new(id),
@@ -182,8 +182,8 @@ impl ShownCall {
     }
 
     /// After a restart, only the saved view names a call that has not seated the peer again.
-    pub fn saved_title(&self, cx: &Context, id: CallId) -> String {
-        let saved = cx.peer.newest_views().find(|view| view.call() == id);
+    pub fn saved_title(&self, cx: &Context, id: BranchId) -> String {
+        let saved = cx.peer.newest_views().find(|view| view.branch_id() == id);
         saved.map_or(self.title().to_owned(), |view| view.charter.name.to_string())
     }
 
@@ -229,8 +229,8 @@ impl ShownCall {
         let me = cx.peer.device();
         let view = status.view.as_deref();
         let unseated = || ViewReport {
-            call: status.call.to_string(),
-            call_name: self.saved_title(cx, status.call),
+            call: status.branch_id.to_string(),
+            call_name: self.saved_title(cx, status.branch_id),
             ..ViewReport::default()
         };
         let names = |view: &View, devices: &mut dyn Iterator<Item = &_>| -> Vec<String> {
@@ -245,12 +245,12 @@ impl ShownCall {
             other => other,
         };
         CallState {
-            origin: status.call.origin().to_string(),
+            origin: status.branch_id.call_id().to_string(),
             view: view.map_or_else(unseated, names::members),
             phase: status.phase.into(),
             vetting: Vetting {
                 barred: Vetting::barred(cx.peer, status),
-                ..Vetting::new(cx.peer, status.call)
+                ..Vetting::new(cx.peer, status.branch_id)
             },
             in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),
             dropped: view.map(dropped).unwrap_or_default(),
@@ -273,7 +273,7 @@ impl ShownCall {
             safety_codes: view.map(|_| self.branch.milestones.codes()).unwrap_or_default(),
             polls: questions.list(cx, status),
             doubted: questions.doubts.list(status),
-            regroup_offer: status.regroup_offer.map(|call| call.to_string()),
+            regroup_offer: status.regroup_offer.map(|branch_id| branch_id.to_string()),
             refusal: refusal.map(|refusal| self.explain(refusal)),
             voted_on: status.voted_on,
             writable: status.writable && cx.peer.board().is_writable(),
@@ -290,7 +290,7 @@ mod tests {
 
     /// The second in which a newcomer gives up, who is shown each refusal for so many seconds.
     fn gives_up(spells: &[(Refusal, usize)]) -> Option<u64> {
-        let mut call = ShownCall::new(CallId([0; 16]), CallStage::Joining(Time::default()));
+        let mut call = ShownCall::new(BranchId([0; 16]), CallStage::Joining(Time::default()));
         let shown = spells.iter().flat_map(|(it, seconds)| std::iter::repeat_n(*it, *seconds));
         let at = |second| Time::default() + Duration::from_secs(second);
         shown.zip(0..).find(|(it, second)| call.has_had_enough_of(at(*second), *it)).map(|it| it.1)

@@ -1,6 +1,6 @@
 //! Getting onto a standing channel, and saying why that has to wait.
 
-use muster_node::{CallId, Channel, Context, Opening, Refusal};
+use muster_node::{BranchId, Channel, Context, Opening, Refusal};
 
 use super::Session;
 use super::call::{CallStage, ShownCall};
@@ -13,7 +13,7 @@ impl Session {
         cx: &mut Context,
         channel: &Channel,
         opening: Opening,
-    ) -> Result<CallId, Failure> {
+    ) -> Result<BranchId, Failure> {
         if self.has_no_way_in(cx) {
             return Err(Refusal::Revoked.into());
         }
@@ -28,7 +28,7 @@ impl Session {
         self.on(channel).is_some()
     }
 
-    pub(super) fn on(&self, channel: &Channel) -> Option<(&CallId, &ShownCall)> {
+    pub(super) fn on(&self, channel: &Channel) -> Option<(&BranchId, &ShownCall)> {
         self.calls
             .iter()
             .find(|(_, call)| call.is_shown() && call.channel.as_ref() == Some(channel))

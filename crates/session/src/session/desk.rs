@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use jiff::Timestamp;
-use muster_node::{CallId, Channel, Context, Credential, Time};
+use muster_node::{BranchId, Channel, Context, Credential, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Level, Moment, Session};
@@ -18,7 +18,7 @@ pub struct KeptDesk {
     /// What the disk has been given.
     saved: Notes,
     /// The last call of the noted channel that the button was put on.
-    placed: Option<CallId>,
+    placed: Option<BranchId>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -123,7 +123,7 @@ impl Session {
     }
 
     /// Notes that the button is to stay on the channel of call `id`. A rung call only borrows it.
-    pub(super) fn note_choice(&mut self, id: CallId) {
+    pub(super) fn note_choice(&mut self, id: BranchId) {
         let Some(call) = self.calls.get(&id).filter(|it| self.keeps_button() && !it.rung) else {
             return;
         };

@@ -1,6 +1,6 @@
 //! What the session makes of each event of a call.
 
-use muster_node::{CallId, CallStatus, Context, Ending, Event, Phase, Refusal};
+use muster_node::{BranchId, CallStatus, Context, Ending, Event, Phase, Refusal};
 use muster_voice::Tone;
 
 use super::Session;
@@ -10,7 +10,7 @@ use crate::names::{self};
 use crate::report::{HowEnded, Report};
 
 impl Session {
-    pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
+    pub(super) fn handle_event(&mut self, cx: &mut Context, id: BranchId, event: Event) {
         self.log.iter_mut().for_each(|log| log.handle_event(cx.peer, id, &event));
         self.next_review = Some(cx.now);
         if !self.takes_event(cx, id, &event) {
@@ -147,10 +147,11 @@ impl Session {
     }
 
     /// Takes the person to another branch of their call.
-    pub(super) fn move_on(&mut self, cx: &mut Context, successor: CallId) {
-        let origin = successor.origin();
-        let was_seated = self.calls.of(origin).is_some_and(|call| call.view.is_some());
-        let Some((old, call)) = self.calls.move_to(successor).zip(self.calls.of_mut(origin)) else {
+    pub(super) fn move_on(&mut self, cx: &mut Context, successor: BranchId) {
+        let call_id = successor.call_id();
+        let was_seated = self.calls.of(call_id).is_some_and(|call| call.view.is_some());
+        let Some((old, call)) = self.calls.move_to(successor).zip(self.calls.of_mut(call_id))
+        else {
             return;
         };
         if !call.is_open() {
@@ -170,18 +171,18 @@ impl Session {
 
     /// Whether an event of branch `id` is the person's. A call that the peer has entered without the
     /// session becomes theirs.
-    fn takes_event(&mut self, cx: &mut Context, id: CallId, event: &Event) -> bool {
-        let is_entered = |it: &CallStatus| it.call == id && it.phase != Phase::Leaving;
+    fn takes_event(&mut self, cx: &mut Context, id: BranchId, event: &Event) -> bool {
+        let is_entered = |it: &CallStatus| it.branch_id == id && it.phase != Phase::Leaving;
         if matches!(event, Event::Phase(_))
             && self
                 .calls
-                .of(id.origin())
+                .of(id.call_id())
                 .is_some_and(|call| !call.is_open() || call.branch.id != id)
             && cx.peer.status(cx.now).iter().any(is_entered)
         {
             self.calls.insert(ShownCall::new(id, CallStage::Wanted));
         }
-        let own = self.calls.of(id.origin()).filter(|call| call.branch.id == id || call.is_open());
+        let own = self.calls.of(id.call_id()).filter(|call| call.branch.id == id || call.is_open());
         match (own.map(|call| call.branch.id), event) {
             (Some(own), _) if own == id => return true,
             (None, _) if !self.calls.has_left(&id) => {
@@ -199,7 +200,7 @@ impl Session {
         false
     }
 
-    pub(super) fn end(&mut self, id: CallId, how: HowEnded, refusal: Option<Refusal>) {
+    pub(super) fn end(&mut self, id: BranchId, how: HowEnded, refusal: Option<Refusal>) {
         self.conclude_messages(id, |_| true);
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.stage != CallStage::Over)
         else {
@@ -230,6 +231,6 @@ fn is_question(report: &Report) -> bool {
     }
 }
 
-pub(super) fn moved(call: CallId, successor: CallId) -> Report {
-    Report::Moved { successor: successor.to_string(), call: call.to_string() }
+pub(super) fn moved(branch_id: BranchId, successor: BranchId) -> Report {
+    Report::Moved { successor: successor.to_string(), call: branch_id.to_string() }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, Context, DeviceId};
+use muster_node::{BranchId, Context, DeviceId};
 use muster_voice::Tone;
 
 use super::Session;
@@ -14,14 +14,14 @@ use crate::report::Report;
 pub const URGENT_LIMIT: Duration = Duration::from_secs(30);
 
 impl Session {
-    pub(super) fn handle_held(&mut self, id: CallId, held: bool) {
+    pub(super) fn handle_held(&mut self, id: BranchId, held: bool) {
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_shown()) else { return };
         call.branch.held = held;
         self.audience.tell(id, Report::Held { held, call: id.to_string() });
     }
 
     /// Makes urgent what the open microphone sends. A second press does not prolong the first.
-    pub(super) fn press_urgent(&mut self, cx: &mut Context, id: CallId) {
+    pub(super) fn press_urgent(&mut self, cx: &mut Context, id: BranchId) {
         let Some(call) = self.calls.get_mut(&id).filter(|it| it.urgent_until.is_none()) else {
             return;
         };
@@ -40,7 +40,7 @@ impl Session {
     }
 
     /// A frame of this peer's urgent press has gone out. Only now is there a press to tell of.
-    pub(super) fn handle_urgent_sent(&mut self, cx: &mut Context, id: CallId) {
+    pub(super) fn handle_urgent_sent(&mut self, cx: &mut Context, id: BranchId) {
         if self.calls.get_mut(&id).is_some_and(|call| std::mem::take(&mut call.is_urgent_unsent)) {
             self.sound.iter().for_each(|sound| sound.sound(Tone::Urgent));
             self.report_urgent(cx, id, self.device);
@@ -48,7 +48,7 @@ impl Session {
     }
 
     /// Ends a press whose microphone has closed or whose time is up, and says if one goes on.
-    pub(super) fn review_urgent(&mut self, cx: &Context, id: CallId) -> bool {
+    pub(super) fn review_urgent(&mut self, cx: &Context, id: BranchId) -> bool {
         let Some(until) = self.calls.get(&id).and_then(|call| call.urgent_until) else {
             return false;
         };
@@ -64,7 +64,7 @@ impl Session {
     pub(super) fn handle_urgent(
         &mut self,
         cx: &mut Context,
-        id: CallId,
+        id: BranchId,
         speaker: DeviceId,
         first: u32,
     ) {
@@ -83,7 +83,7 @@ impl Session {
     }
 
     /// Tells of the presses that came before any view could name their speakers.
-    pub(super) fn review_presses(&mut self, cx: &mut Context, id: CallId) {
+    pub(super) fn review_presses(&mut self, cx: &mut Context, id: BranchId) {
         let early = self.calls.get_mut(&id).map(|call| std::mem::take(&mut call.early_presses));
         for (speaker, first) in early.into_iter().flatten() {
             self.handle_urgent(cx, id, speaker, first);
@@ -94,7 +94,7 @@ impl Session {
     pub(super) fn raise_alarm(
         &mut self,
         cx: &mut Context,
-        id: CallId,
+        id: BranchId,
         speaker: DeviceId,
         first: Option<u32>,
     ) {
@@ -111,17 +111,17 @@ impl Session {
         self.report_urgent(cx, id, speaker);
     }
 
-    fn report_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
+    fn report_urgent(&mut self, cx: &mut Context, id: BranchId, speaker: DeviceId) {
         let Some((name, subject)) = self.cite(cx, id, speaker) else { return };
         let (device, call) = (speaker.to_string(), id.to_string());
         self.audience.tell(id, Report::Urgent { name, device, subject, late: false, call });
     }
 
     /// A speaker's label, and its name for a sentence.
-    fn cite(&self, cx: &Context, id: CallId, speaker: DeviceId) -> Option<(String, String)> {
+    fn cite(&self, cx: &Context, id: BranchId, speaker: DeviceId) -> Option<(String, String)> {
         let view = self.calls.view_of(id, &speaker)?;
         let name = label(view, &speaker);
-        let cited = Vetting::new(cx.peer, view.call()).cite(&name, &speaker.to_string());
+        let cited = Vetting::new(cx.peer, view.branch_id()).cite(&name, &speaker.to_string());
         Some((name, cited))
     }
 }

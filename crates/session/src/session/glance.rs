@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_node::{CallId, CallStatus, Context, DeviceId, Name, Refusal, Right};
+use muster_node::{BranchId, CallStatus, Context, DeviceId, Name, Refusal, Right};
 
 use super::Session;
 use super::call::ShownCall;
@@ -21,7 +21,7 @@ pub struct Glance {
     pub name: String,
     pub device: String,
     /// The calls that the person is in or asks to be, and that there is something to say of.
-    pub calls: Vec<(CallId, CallState)>,
+    pub calls: Vec<(BranchId, CallState)>,
     /// What waits for the person in any other call, ended or not.
     pub other_notes: Vec<CallNotes>,
     /// The ids of the others' notes that are unanswered, in the order in which they came here.
@@ -56,28 +56,32 @@ impl Session {
         let statuses = cx.peer.status(cx.now);
         // A speaker who is shown by callsign may leave before the next review has noted that.
         for status in &statuses {
-            let speaker = self.calls.get(&status.call).and_then(|it| it.speakers.last_speaker());
+            let speaker =
+                self.calls.get(&status.branch_id).and_then(|it| it.speakers.last_speaker());
             if let Some((people, who)) =
-                self.notes.people.get_mut(&status.call.origin()).zip(speaker)
+                self.notes.people.get_mut(&status.branch_id.call_id()).zip(speaker)
                 && people.callsign(who).is_none()
-                && cx.peer.verified(status.call).iter().any(|it| it.device == *who)
+                && cx.peer.verified(status.branch_id).iter().any(|it| it.device == *who)
             {
                 people.follow(cx, status, self.host.date().as_second());
             }
         }
         let state = |status: &CallStatus| {
-            let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
+            let call = self.calls.get(&status.branch_id).filter(|call| call.is_shown())?;
             let mut state = self.state(cx, call, status);
             if let Some(other) = call.partner(self.device) {
                 state.view.call_name = other.to_string();
             }
             if let Some(last) = &mut state.last_spoke {
-                let known =
-                    self.notes.people.get(&status.call.origin()).zip(call.speakers.last_speaker());
+                let known = self
+                    .notes
+                    .people
+                    .get(&status.branch_id.call_id())
+                    .zip(call.speakers.last_speaker());
                 last.callsign =
                     known.and_then(|(all, who)| all.callsign(who)).map(|it| it.to_string());
             }
-            (!self.is_hidden(status)).then_some((status.call, state))
+            (!self.is_hidden(status)).then_some((status.branch_id, state))
         };
         let calls = Vec::from_iter(statuses.iter().filter_map(state));
         let theirs = cx.peer.board().all().filter(|it| it.note.author != self.device);
@@ -118,13 +122,14 @@ impl Session {
                 matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
             call.is_waiting() && is_untold && status.regroup_offer.is_none()
         };
-        self.calls.get(&status.call).is_some_and(is_quiet) || self.rings.is_connecting(status.call)
+        self.calls.get(&status.branch_id).is_some_and(is_quiet)
+            || self.rings.is_connecting(status.branch_id)
     }
 
     pub(super) fn status(&self, cx: &mut Context, name: Option<String>) -> Result<Report, Failure> {
         let calls =
             if name.is_some() { vec![self.pick(cx, name, None)?] } else { self.open_calls(cx) };
-        let open = Vec::from_iter(self.open_calls(cx).iter().map(|it| it.call));
+        let open = Vec::from_iter(self.open_calls(cx).iter().map(|it| it.branch_id));
         Ok(Report::Status {
             name: self.name.to_string(),
             device: self.device.to_string(),
@@ -144,7 +149,7 @@ impl Session {
             orders: self.order_states(cx).into_iter().filter(|it| !it.cleared).collect(),
             calls: calls
                 .iter()
-                .map(|status| self.state(cx, &self.calls[&status.call], status))
+                .map(|status| self.state(cx, &self.calls[&status.branch_id], status))
                 .collect(),
         })
     }
@@ -154,9 +159,9 @@ impl Session {
     }
 
     fn state(&self, cx: &Context, call: &ShownCall, status: &CallStatus) -> CallState {
-        let notes = self.notes_state(cx, status.call);
+        let notes = self.notes_state(cx, status.branch_id);
         let mut state = CallState { notes, ..call.state(cx, status, &self.questions) };
-        let people = self.notes.people.get(&status.call.origin());
+        let people = self.notes.people.get(&status.branch_id.call_id());
         let view = status.view.as_deref();
         // The list has labelled the seated already, which is slow to do one by one.
         let seated = |device: &DeviceId| {
@@ -164,7 +169,8 @@ impl Session {
             Some(people?.somebody(device, label))
         };
         let hearing = self.hearing(cx, status).named(|device| {
-            seated(device).unwrap_or_else(|| self.somebody(status.call.origin(), device, None))
+            seated(device)
+                .unwrap_or_else(|| self.somebody(status.branch_id.call_id(), device, None))
         });
         let dropped = view.into_iter().flat_map(|it| &it.absent).filter(|it| it.dropped);
         let callsign = |it: &DeviceId| Some((label(view?, it), people?.callsign(it)?.to_string()));
@@ -173,13 +179,13 @@ impl Session {
             let others = hearing.others.iter().filter(move |it| test(it.why_not));
             others.map(|it| it.who.device.clone())
         };
-        let me = (!cx.peer.is_listening(status.call)).then(|| self.device.to_string());
+        let me = (!cx.peer.is_listening(status.branch_id)).then(|| self.device.to_string());
         state.listeners = ids(|why| why.is_none()).collect();
         state.not_following =
             ids(|why| why.is_some_and(|it| it != Why::OutOfTouch)).chain(me).collect();
         state.heard_by = status.heard_by.map(|_| hearing.listeners());
         if hearing.others.iter().any(|it| !it.listed) {
-            let listeners = cx.peer.listeners(cx.now, status.call);
+            let listeners = cx.peer.listeners(cx.now, status.branch_id);
             let unlisted =
                 listeners.iter().filter(|it| view.is_none_or(|view| view.seat(it.0).is_none()));
             let tagged = unlisted.map(|(id, name)| tag(name.as_ref().map_or("", Name::as_str), id));
@@ -190,7 +196,7 @@ impl Session {
 
     pub(super) fn open_calls(&self, cx: &mut Context) -> Vec<CallStatus> {
         let mut calls = cx.peer.status(cx.now);
-        calls.retain(|status| self.calls.get(&status.call).is_some_and(ShownCall::is_open));
+        calls.retain(|status| self.calls.get(&status.branch_id).is_some_and(ShownCall::is_open));
         calls
     }
 }

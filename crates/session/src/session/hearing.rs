@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_node::{
-    CallId, CallStatus, Context, DeviceId, Motion, Origin, Phase, Time, Unable, View,
+    BranchId, CallId, CallStatus, Context, DeviceId, Motion, Phase, Time, Unable, View,
 };
 use muster_voice::Microphone;
 
@@ -15,15 +15,15 @@ use crate::hearing::{Hearing, Input, LostCarrier, Other, Standing, Voice, Wherea
 
 impl Session {
     /// Who hears this device in that call, unless the screens show nothing of it.
-    pub fn hearing_in(&self, cx: &Context, call: Origin) -> Option<Hearing<DeviceId>> {
+    pub fn hearing_in(&self, cx: &Context, call: CallId) -> Option<Hearing<DeviceId>> {
         let id = self.shown_call(call)?;
-        let status = cx.peer.status(cx.now).into_iter().find(|it| it.call == id)?;
+        let status = cx.peer.status(cx.now).into_iter().find(|it| it.branch_id == id)?;
         (!self.is_hidden(&status)).then(|| self.hearing(cx, &status))
     }
 
     /// It changes nothing, so it does not matter who looks or how often.
     pub(super) fn hearing(&self, cx: &Context, status: &CallStatus) -> Hearing<DeviceId> {
-        let (id, view) = (status.call, status.view.as_deref());
+        let (id, view) = (status.branch_id, status.view.as_deref());
         let ShownCall { watch, missing, .. } = &self.calls[&id];
         let input = self.input(status);
         let press = watch.last_press(cx.now).filter(|_| !input.is_pressed);
@@ -33,21 +33,23 @@ impl Session {
             others: self.others(cx, status),
             lost: missing.lost(cx.now, |it| view.is_some_and(|view| view.seat(it).is_some())),
             lacks_carrier: self.lacks_carrier(cx, id),
-            press: press.map(|during| self.transmissions.press(id.origin(), during)),
+            press: press.map(|during| self.transmissions.press(id.call_id(), during)),
         }
     }
 
     /// Follows the microphone and the members, and sounds what has changed. Gives when it is next due.
     pub(super) fn review_hearing(&mut self, cx: &Context, statuses: &[CallStatus]) -> Option<Time> {
-        let is_shown = |it: &&CallStatus| self.calls.get(&it.call).is_some_and(|it| it.is_shown());
+        let is_shown =
+            |it: &&CallStatus| self.calls.get(&it.branch_id).is_some_and(|it| it.is_shown());
         let shown = Vec::from_iter(statuses.iter().filter(is_shown));
         let (mut tones, mut is_pressed) = (Vec::new(), false);
         for status in shown {
             let input = self.input(status);
-            self.calls.change(status.call, |call| call.watch.follow(cx.now, input));
+            self.calls.change(status.branch_id, |call| call.watch.follow(cx.now, input));
             let hearing = self.hearing(cx, status);
             let look = self.whereabouts(cx, status, &hearing);
-            let Some(ShownCall { watch, missing, .. }) = self.calls.get_mut(&status.call) else {
+            let Some(ShownCall { watch, missing, .. }) = self.calls.get_mut(&status.branch_id)
+            else {
                 continue;
             };
             look.inspect(|look| missing.follow(cx.now, look));
@@ -58,9 +60,9 @@ impl Session {
         is_pressed.then_some(cx.now + LOOK)
     }
 
-    /// Whether `call` is a channel's, and the carriers that lead to its other sites are all lost.
-    pub(super) fn lacks_carrier(&self, cx: &Context, call: CallId) -> bool {
-        self.calls.get(&call).is_some_and(|it| it.channel.is_some())
+    /// Whether `branch_id` is a channel's, and the carriers that lead to its other sites are all lost.
+    pub(super) fn lacks_carrier(&self, cx: &Context, branch_id: BranchId) -> bool {
+        self.calls.get(&branch_id).is_some_and(|it| it.channel.is_some())
             && !self.lost_carriers(cx).is_empty()
             && cx.peer.carriers().is_empty()
     }
@@ -92,12 +94,12 @@ impl Session {
             name.is_none() && is_meant(it.0.to_string()) && !self.cleared_carriers.contains(it)
         });
         self.cleared_carriers.extend(&carriers);
-        let origin = name
+        let call_id = name
             .map(|name| self.pick(cx, Some(name), None))
             .transpose()?
-            .map(|it| it.call.origin());
+            .map(|it| it.branch_id.call_id());
         let calls = self.calls.values_mut().filter(|call| {
-            call.is_shown() && origin.is_none_or(|it| it == call.branch.id.origin())
+            call.is_shown() && call_id.is_none_or(|it| it == call.branch.id.call_id())
         });
         let people = calls.map(|it| it.missing.clear(cx.now, |it| is_meant(it.to_string())));
         match people.sum::<usize>() + carriers.len() {
@@ -109,18 +111,18 @@ impl Session {
     fn input(&self, status: &CallStatus) -> Input {
         let is_pressed = self.sound.as_ref().is_some_and(|sound| {
             let talk = sound.talk();
-            talk.reaches(status.call) && talk.microphone() != Microphone::Unattended
+            talk.reaches(status.branch_id) && talk.microphone() != Microphone::Unattended
         });
         let lacks = match &self.sound {
             Some(sound) => (!sound.has_microphone()).then_some(Voice::NoMicrophone),
             None => (self.audio == Audio::None).then_some(Voice::NoSound),
         };
-        let is_held = self.calls.get(&status.call).is_some_and(|call| call.branch.held);
+        let is_held = self.calls.get(&status.branch_id).is_some_and(|call| call.branch.held);
         Input { lacks, is_pressed, is_sending: status.heard_by.is_some(), is_held }
     }
 
     fn others(&self, cx: &Context, status: &CallStatus) -> Vec<Other<DeviceId>> {
-        let (id, view) = (status.call, status.view.as_deref());
+        let (id, view) = (status.branch_id, status.view.as_deref());
         let audience = cx.peer.audience(cx.now, id);
         let losers = BTreeSet::from_iter(self.transmissions.losers(cx.now, id, self.device));
         let in_touch = BTreeSet::from_iter(&status.in_touch);
@@ -172,13 +174,13 @@ impl Session {
         let absent = |is_dropped| if is_dropped { Whereabouts::Silent } else { Whereabouts::Gone };
         let mut look =
             BTreeMap::from_iter(view.absent.iter().map(|it| (it.device, absent(it.dropped))));
-        let sites = cx.peer.sites(status.call);
+        let sites = cx.peer.sites(status.branch_id);
         look.extend(hearing.others.iter().map(|Other { who, why_not, .. }| match why_not {
             Some(Why::OutOfTouch) => (*who, Whereabouts::Silent),
             _ => (*who, Whereabouts::Present(sites.get(who).copied())),
         }));
-        let known = self.calls[&status.call].missing.known();
-        let has_left = |it| !look.contains_key(it) && cx.peer.has_left(status.call, it);
+        let known = self.calls[&status.branch_id].missing.known();
+        let has_left = |it| !look.contains_key(it) && cx.peer.has_left(status.branch_id, it);
         let put_out =
             known.chain(look.keys()).filter(|it| is_put_out(cx, view, it) || has_left(*it));
         let put_out = Vec::from_iter(put_out.map(|it| (*it, Whereabouts::Gone)));

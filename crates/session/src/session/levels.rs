@@ -1,6 +1,6 @@
 //! How the person hears each channel: muted, quieter, or in one ear.
 
-use muster_node::{CallId, Channel, Context};
+use muster_node::{BranchId, Channel, Context};
 use muster_voice::Route;
 use serde::{Deserialize, Serialize};
 
@@ -105,8 +105,8 @@ impl Session {
     }
 
     fn awaits_help(&self, cx: &Context, channel: &Channel) -> bool {
-        self.on(channel).is_some_and(|(call, _)| {
-            let mut notes = cx.peer.board().notes(call.origin());
+        self.on(channel).is_some_and(|(branch_id, _)| {
+            let mut notes = cx.peer.board().notes(branch_id.call_id());
             notes.any(|it| it.is_standing_alert() && it.note.author == self.device)
         })
     }
@@ -116,7 +116,7 @@ impl Session {
         self.standby.desk.level(channel).filter(|_| self.has_levels()).unwrap_or_default()
     }
 
-    pub(super) fn route(&self, id: CallId) -> Route {
+    pub(super) fn route(&self, id: BranchId) -> Route {
         let level = self.calls.get(&id).map(|call| self.level_of(call)).unwrap_or_default();
         let sound = self.sound.as_ref().filter(|_| self.has_levels() && !level.muted);
         Route {
@@ -126,7 +126,7 @@ impl Session {
     }
 
     /// Whether the person hears nothing of the call at present, and so must not be counted as a listener.
-    pub(super) fn is_silenced(&self, cx: &Context, id: CallId) -> bool {
+    pub(super) fn is_silenced(&self, cx: &Context, id: BranchId) -> bool {
         let call = self.calls.get(&id).filter(|call| self.level_of(call).muted);
         call.is_some_and(|call| {
             let playing = call.speakers.playing(cx.now);

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, Context, DeviceId, Time, Unable, View};
+use muster_node::{BranchId, Context, DeviceId, Time, Unable, View};
 use muster_voice::Spoken;
 
 use self::delivery::Delivery;
@@ -77,14 +77,14 @@ impl Session {
         &self,
         cx: &mut Context,
         name: Option<String>,
-    ) -> Result<CallId, Failure> {
+    ) -> Result<BranchId, Failure> {
         if self.sound.is_none() {
             return Err(
                 Reason::NotPossible.because("this peer has no real sound: leave out --audio")
             );
         }
         let shown = self.calls.iter().filter(|(_, call)| call.is_shown());
-        let is_named = |id: &CallId| name == Some(id.origin().to_string());
+        let is_named = |id: &BranchId| name == Some(id.call_id().to_string());
         if let Some(id) = shown.clone().map(|(id, _)| *id).find(is_named) {
             return Ok(id);
         }
@@ -93,12 +93,12 @@ impl Session {
             let problem = format!("say which call it is for: --call {}", tags.join(" or "));
             return Err(Reason::NotPossible.because(problem));
         }
-        Ok(self.pick(cx, name, None)?.call)
+        Ok(self.pick(cx, name, None)?.branch_id)
     }
 
     pub(super) fn queue_message(
         &mut self,
-        call: CallId,
+        branch_id: BranchId,
         message: Message,
         sink: &mut Subscriber,
     ) -> Result<ControlReply, Failure> {
@@ -119,17 +119,17 @@ impl Session {
             delivery: Delivery::default(),
             shunned_since: None,
         };
-        sink.send(queued.report(call));
+        sink.send(queued.report(branch_id));
         queue.push_back(queued);
         if !std::mem::replace(is_played, true) {
             self.sound.iter().for_each(|sound| sound.clone().play_messages());
         }
-        Ok(ControlReply::Later(call, until))
+        Ok(ControlReply::Later(branch_id, until))
     }
 
     /// Gives up the messages for a call that can no longer be trusted.
-    pub(super) fn refuse_messages(&mut self, call: CallId) {
-        self.audience.fail_messages(call, &Reason::NotPossible.because(UNVERIFIED));
+    pub(super) fn refuse_messages(&mut self, branch_id: BranchId) {
+        self.audience.fail_messages(branch_id, &Reason::NotPossible.because(UNVERIFIED));
     }
 
     /// Puts first the message that is to be played now, if any can be heard.
@@ -137,15 +137,15 @@ impl Session {
         self.messages.queue.retain(|it| self.audience.waiter(it.until).is_some());
         self.messages.is_played = !self.messages.queue.is_empty();
         for at in 0..self.messages.queue.len() {
-            let Some(call) = self.audible_call(cx, at) else {
+            let Some(branch_id) = self.audible_call(cx, at) else {
                 self.set_state(at, MessageState::Waiting);
                 continue;
             };
             self.messages.queue.make_contiguous()[..=at].rotate_right(1);
             let Queued { message, said, .. } = &self.messages.queue[0];
-            return match message.frame(*said).filter(|_| !self.calls[&call].branch.held) {
-                Some(words) => Turn::Say(call, words),
-                None => Turn::AskForRoom(call),
+            return match message.frame(*said).filter(|_| !self.calls[&branch_id].branch.held) {
+                Some(words) => Turn::Say(branch_id, words),
+                None => Turn::AskForRoom(branch_id),
             };
         }
         if self.messages.is_played { Turn::Wait } else { Turn::Stop }
@@ -153,82 +153,90 @@ impl Session {
 
     /// Sends what was made of that turn, which is nothing if the microphone is in use.
     pub fn finish_turn(&mut self, cx: &mut Context, frames: Option<Vec<Spoken>>, has_words: bool) {
-        let Some(call) = self.audible_call(cx, 0) else { return };
-        let Some(frames) = frames.filter(|frames| frames.iter().all(|it| it.call == call)) else {
+        let Some(branch_id) = self.audible_call(cx, 0) else { return };
+        let Some(frames) =
+            frames.filter(|frames| frames.iter().all(|it| it.branch_id == branch_id))
+        else {
             return self.set_state(0, MessageState::Waiting);
         };
         // Whoever has come back meanwhile cannot vouch for earlier talk, so that is asked about apart.
         if self.messages.queue[0].state != MessageState::Playing {
-            cx.peer.ask_soon(call);
+            cx.peer.ask_soon(branch_id);
         }
-        frames.iter().for_each(|it| self.speak(cx, call, &it.frame, it.began));
+        frames.iter().for_each(|it| self.speak(cx, branch_id, &it.frame, it.began));
         self.set_state(0, if has_words { MessageState::Playing } else { MessageState::Waiting });
         if has_words {
             let queued = &mut self.messages.queue[0];
             queued.said += 1;
             frames.iter().for_each(|it| queued.delivery.handle_sent(cx.now, it.frame.sequence));
             if queued.message.frame(queued.said).is_none() {
-                cx.peer.ask_soon(call);
+                cx.peer.ask_soon(branch_id);
             }
         }
         if let Some(sent) =
             self.messages.queue.pop_front_if(|it| it.message.frame(it.said).is_none())
         {
-            self.messages.sent.push((sent, cx.peer.listeners(cx.now, call).into_keys().collect()));
+            self.messages
+                .sent
+                .push((sent, cx.peer.listeners(cx.now, branch_id).into_keys().collect()));
             self.next_review = Some(cx.now);
         }
     }
 
-    /// Follows who hears the messages of `call`, where these frames were `lost`, and those from
+    /// Follows who hears the messages of `branch_id`, where these frames were `lost`, and those from
     /// the `waiting` ones on are yet to be aired. Gives when it is next due.
     pub(super) fn review_messages(
         &mut self,
         cx: &Context,
-        call: CallId,
+        branch_id: BranchId,
         lost: &[(DeviceId, u32)],
         waiting: &[(DeviceId, u32)],
     ) -> Option<Time> {
-        let people = self.notes.people.get(&call.origin())?;
+        let people = self.notes.people.get(&branch_id.call_id())?;
         let Messages { queue, sent, .. } = &mut self.messages;
         sent.retain(|(it, _)| self.audience.waiter(it.until).is_some());
         let all = queue.iter_mut().chain(sent.iter_mut().map(|it| &mut it.0));
-        let all = all.filter(|it| self.audience.awaited(it.until) == [call.origin()]);
+        let all = all.filter(|it| self.audience.awaited(it.until) == [branch_id.call_id()]);
         for Queued { delivery, .. } in all {
             delivery.handle_word(cx.now, lost, waiting);
-            delivery.follow(cx, call, people);
+            delivery.follow(cx, branch_id, people);
         }
         let settled = sent.iter().filter(|(it, listeners)| it.delivery.is_settled(listeners));
         let settled = Vec::from_iter(settled.map(|(it, _)| it.until));
-        self.conclude_messages(call, |until| settled.contains(until));
+        self.conclude_messages(branch_id, |until| settled.contains(until));
         (!self.messages.sent.is_empty()).then_some(cx.now + LOOK)
     }
 
-    /// Ends the command of each message that has gone out on `call` and `is_due`, by what is known now.
-    pub(super) fn conclude_messages(&mut self, call: CallId, is_due: impl Fn(&Until) -> bool) {
+    /// Ends the command of each message that has gone out on `branch_id` and `is_due`, by what is known now.
+    pub(super) fn conclude_messages(
+        &mut self,
+        branch_id: BranchId,
+        is_due: impl Fn(&Until) -> bool,
+    ) {
         let due = self.messages.sent.extract_if(.., |(it, _)| {
-            is_due(&it.until) && self.audience.awaited(it.until) == [call.origin()]
+            is_due(&it.until) && self.audience.awaited(it.until) == [branch_id.call_id()]
         });
         for (sent, listeners) in Vec::from_iter(due) {
             let has_heard = |device| sent.delivery.has_reached(device) == Some(true);
             let until = sent.until;
             let report = match listeners.iter().any(has_heard) {
-                true => Queued { state: MessageState::Said, ..sent }.report(call),
+                true => Queued { state: MessageState::Said, ..sent }.report(branch_id),
                 false => Report::Error(Reason::Unreachable.because(UNHEARD)),
             };
             if let Some(waiter) = self.audience.waiter(until) {
                 waiter.sink.send(report);
             }
-            self.audience.dismiss(call, until);
+            self.audience.dismiss(branch_id, until);
         }
     }
 
     /// The call of the message `at` that place in the queue, if somebody there would hear it now.
-    fn audible_call(&mut self, cx: &Context, at: usize) -> Option<CallId> {
-        let origin = self.audience.waiter(self.messages.queue[at].until)?.call;
-        let id = self.call_of(origin)?;
+    fn audible_call(&mut self, cx: &Context, at: usize) -> Option<BranchId> {
+        let call_id = self.audience.waiter(self.messages.queue[at].until)?.call;
+        let id = self.call_of(call_id)?;
         self.calls.get(&id).filter(|call| call.is_shown() && call.view.is_some())?;
         // A newcomer listens before its view is saved and reported.
-        let view = cx.peer.newest_views().find(|view| view.call() == id)?;
+        let view = cx.peer.newest_views().find(|view| view.branch_id() == id)?;
         if !cx.peer.has_consent(id) {
             self.refuse_messages(id);
             return None;
@@ -306,11 +314,11 @@ impl Queued {
         self.stretch = Some(Stretch { from, to, view, has_lost_listeners: false });
     }
 
-    fn report(&self, call: CallId) -> Report {
+    fn report(&self, branch_id: BranchId) -> Report {
         Report::Message {
             state: self.state,
             seconds: self.message.seconds(),
-            call: call.to_string(),
+            call: branch_id.to_string(),
         }
     }
 }

@@ -47,7 +47,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use muster_node::{Action, App, CallId, Card, Context, DeviceId, Event, Metronome, Name, Time};
+use muster_node::{Action, App, BranchId, Card, Context, DeviceId, Event, Metronome, Name, Time};
 
 use self::audience::Readers;
 pub use self::audience::{Subscriber, Subscription};
@@ -97,13 +97,13 @@ pub struct Session {
     next_review: Option<Time>,
     next_second: Time,
     /// What came from the saved calls before there was anybody to tell.
-    early: Vec<(CallId, Event)>,
+    early: Vec<(BranchId, Event)>,
     /// The same from the disk.
     early_reports: Vec<Report>,
     /// The call to start at this time, unless somebody answers in a saved one.
     fallback: Option<(Time, Option<Name>, bool)>,
     /// The call that was started so, until it has company or a saved one is back.
-    stopgap: Option<CallId>,
+    stopgap: Option<BranchId>,
     /// Whether it goes on with no call, as `up` does.
     stays_up: bool,
     /// Whether the command was `call --ask`, whose user takes each ticket for one that asks.
@@ -217,8 +217,8 @@ impl Session {
         self.is_stopping = true;
         // It fails only if there is no ring to end.
         let _ = self.dial(cx, Dial::Decline(None), Subscriber::new().0);
-        for call in Vec::from_iter(self.calls.iter().map(|(id, _)| *id)) {
-            self.hang_up(cx, call);
+        for branch_id in Vec::from_iter(self.calls.iter().map(|(id, _)| *id)) {
+            self.hang_up(cx, branch_id);
         }
     }
 
@@ -228,7 +228,7 @@ impl Session {
         self.hang_up_all(cx);
     }
 
-    fn hang_up(&mut self, cx: &mut Context, id: CallId) {
+    fn hang_up(&mut self, cx: &mut Context, id: BranchId) {
         self.next_review = Some(cx.now);
         let Some(asked_at) = self.part(cx, id) else { return };
         if let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_open()) {
@@ -242,18 +242,19 @@ impl Session {
 
     /// The call under which to log a speaker who is heard in `id`: the one that seats them. During a
     /// merge that may be one which the person has yet to be moved to.
-    fn logged_call(&mut self, cx: &Context, id: CallId, speaker: DeviceId) -> CallId {
+    fn logged_call(&mut self, cx: &Context, id: BranchId, speaker: DeviceId) -> BranchId {
         let seats =
             self.calls.view_of(id, &speaker).filter(|it| it.seat(&speaker).is_some()).cloned();
         let Some(log) = &mut self.log else { return id };
         // At a move, a view is shown before the log is told of it.
-        if let Some(call) = seats.as_ref().map(|it| it.call()).filter(|it| log.knows(*it)) {
-            return call;
+        if let Some(branch_id) = seats.as_ref().map(|it| it.branch_id()).filter(|it| log.knows(*it))
+        {
+            return branch_id;
         }
         let view = seats.as_deref().or_else(|| cx.peer.heard_through(id, &speaker));
         let Some(view) = view else { return id };
         log.introduce(view, speaker);
-        view.call()
+        view.branch_id()
     }
 
     /// Whether there is a reason to go on besides the calls.
@@ -285,7 +286,7 @@ impl App for Session {
             Action::Play(id, speaker, frame) => self.play(cx, id, speaker, &frame),
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),
             Action::Event(id, event) => self.handle_event(cx, id, event),
-            Action::Note(origin, news) => self.handle_note(cx, origin, news),
+            Action::Note(call_id, news) => self.handle_note(cx, call_id, news),
             Action::Order(news) => self.handle_order(cx, news),
             Action::Plan(news) => self.handle_plan(cx, *news),
             Action::Ring(ring) => self.handle_ring(cx, *ring),

@@ -54,7 +54,7 @@ impl Session {
         let is_shown = |id| self.calls.get(&id).is_some_and(|it| it.is_shown());
         let unseated = cx.peer.status(cx.now).into_iter().filter(|it| {
             matches!(it.phase, muster_node::Phase::Returning | muster_node::Phase::CutOff)
-                && is_shown(it.call)
+                && is_shown(it.branch_id)
         });
         let views =
             self.calls.values().filter(|it| it.is_shown()).filter_map(|it| it.view.as_ref());
@@ -69,7 +69,7 @@ impl Session {
             lost: lost.collect(),
             tcp: cx.tcp(),
             heard_afar_s: cx.heard_afar_at().map(|at| (cx.now - at).as_secs()),
-            returning: unseated.map(|it| self.calls[&it.call].title().to_string()).collect(),
+            returning: unseated.map(|it| self.calls[&it.branch_id].title().to_string()).collect(),
             refusals: cx.faults.list().into_iter().map(refusals).collect(),
             listen: self.listen.parse().expect("the address that the peer is bound to"),
             discovery: self.whereabouts.discovery,
@@ -109,6 +109,6 @@ fn path(peer: &Peer, view: &View, route: Route) -> MemberPath {
         narrow: route.health.address.is_some_and(|address| peer.is_narrow(address)),
         round_trip_ms: route.health.round_trip.as_millis() as u64,
         loss_percent: route.health.route_loss.map(|loss| (loss * 100.0).round() as u8),
-        call: view.call().to_string(),
+        call: view.branch_id().to_string(),
     }
 }

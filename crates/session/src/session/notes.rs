@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use muster_node::{Body, CallId, CallStatus, Context, Held, Note, NoteNews, Origin, Time};
+use muster_node::{Body, BranchId, CallId, CallStatus, Context, Held, Note, NoteNews, Time};
 use muster_voice::Tone;
 
 pub use self::orders::NoteRequest;
@@ -38,9 +38,9 @@ const FLUSH_LOOK: Duration = Duration::from_millis(10);
 /// What the session keeps beside the peer's board.
 #[derive(Default)]
 pub struct Notes {
-    pub(super) people: BTreeMap<Origin, People>,
+    pub(super) people: BTreeMap<CallId, People>,
     /// What came before there was anybody to tell.
-    early: Vec<(Origin, NoteNews)>,
+    early: Vec<(CallId, NoteNews)>,
     waiters: Vec<NoteWaiter>,
     /// When this life began, if it has taken up any saved call.
     pub(super) resumed_at: Option<Time>,
@@ -56,7 +56,7 @@ pub struct Notes {
     /// The exit waits for what the disk has yet to take.
     pub(super) is_flushing: bool,
     /// The hang-ups that wait for notes to leave, and when each was asked for.
-    partings: BTreeMap<Origin, Time>,
+    partings: BTreeMap<CallId, Time>,
     /// Whether the person has raised an alert in this run, or been in a call where theirs stood.
     is_alert_current: bool,
     /// Since when no person could get this device's alert.
@@ -75,19 +75,22 @@ impl Session {
         cx: &mut Context,
         statuses: &[CallStatus],
     ) -> Option<Time> {
-        for status in
-            statuses.iter().filter(|it| self.calls.get(&it.call).is_some_and(|it| it.is_shown()))
+        for status in statuses
+            .iter()
+            .filter(|it| self.calls.get(&it.branch_id).is_some_and(|it| it.is_shown()))
         {
-            self.notes.people.entry(status.call.origin()).or_default().follow(
+            self.notes.people.entry(status.branch_id.call_id()).or_default().follow(
                 cx,
                 status,
                 self.host.date().as_second(),
             );
-            self.keep_title(cx, status.call);
+            self.keep_title(cx, status.branch_id);
         }
-        self.notes.people.retain(|origin, _| statuses.iter().any(|it| it.call.origin() == *origin));
-        for (origin, news) in std::mem::take(&mut self.notes.early) {
-            self.handle_note(cx, origin, news);
+        self.notes
+            .people
+            .retain(|call_id, _| statuses.iter().any(|it| it.branch_id.call_id() == *call_id));
+        for (call_id, news) in std::mem::take(&mut self.notes.early) {
+            self.handle_note(cx, call_id, news);
         }
         self.retell_alerts(cx);
         self.review_alert(cx);
@@ -119,12 +122,12 @@ impl Session {
         let sound = self.sound.clone()?;
         let board = cx.peer.board();
         // An alert outlives its call, where there is a person to stop the siren.
-        let sounds = |it: &&Held| match self.shown_call(it.note.origin) {
+        let sounds = |it: &&Held| match self.shown_call(it.note.call_id) {
             Some(id) => self.calls[&id].is_played(),
             None => {
                 it.is_standing_alert()
                     && !sound.is_unattended()
-                    && board.title(it.note.origin).is_some()
+                    && board.title(it.note.call_id).is_some()
             }
         };
         let open = board
@@ -155,23 +158,23 @@ impl Session {
     }
 
     /// A rung call keeps the name of the other person after they have gone.
-    fn keep_title(&self, cx: &mut Context, id: CallId) {
+    fn keep_title(&self, cx: &mut Context, id: BranchId) {
         let call = &self.calls[&id];
         let kept =
-            || cx.peer.board().title(id.origin()).filter(|_| call.rung).map(|it| it.1.clone());
+            || cx.peer.board().title(id.call_id()).filter(|_| call.rung).map(|it| it.1.clone());
         let title = call.partner(self.device).map(ToString::to_string).or_else(kept);
         let title = title.unwrap_or_else(|| call.saved_title(cx, id));
         cx.peer.board_mut().set_title(id, title);
     }
 
     /// The call of this origin that the person is in, or asks to be.
-    pub(super) fn shown_call(&self, origin: Origin) -> Option<CallId> {
-        self.call_of(origin).filter(|id| self.calls[id].is_shown())
+    pub(super) fn shown_call(&self, call_id: CallId) -> Option<BranchId> {
+        self.call_of(call_id).filter(|id| self.calls[id].is_shown())
     }
 
     /// The branch of this call that the person is in, or was last.
-    pub fn call_of(&self, origin: Origin) -> Option<CallId> {
-        Some(self.calls.of(origin)?.branch.id)
+    pub fn call_of(&self, call_id: CallId) -> Option<BranchId> {
+        Some(self.calls.of(call_id)?.branch.id)
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, CommandError, Context, DeviceId, Phase, Poll, Refusal, Time,
+    BranchId, CallStatus, CommandError, Context, DeviceId, Phase, Poll, Refusal, Time,
 };
 
 use super::audience::{Until, Waiter};
@@ -31,42 +31,42 @@ impl Session {
         order: CallRequest,
         sink: &mut Subscriber,
     ) -> Result<ControlReply, Failure> {
-        let (now, call) = (cx.now, status.call);
+        let (now, branch_id) = (cx.now, status.branch_id);
         Ok(match order {
             CallRequest::Invite => {
-                let report = match ticket(cx, call) {
+                let report = match ticket(cx, branch_id) {
                     // The tickets are being changed.
                     Err(CommandError::NotSeated) if status.phase == Phase::Live => None,
                     made => Some(made?),
                 };
-                self.calls.change(call, |call| {
+                self.calls.change(branch_id, |call| {
                     call.branch.invites = true;
                     call.branch.owes_ticket |= report.is_none();
                 });
                 report.map_or(
-                    ControlReply::Later(call, Until::Ticket(now + PATIENCE)),
+                    ControlReply::Later(branch_id, Until::Ticket(now + PATIENCE)),
                     ControlReply::Now,
                 )
             }
             CallRequest::CancelTickets => {
-                cx.peer.cancel_tickets(now, call)?;
-                self.calls.change(call, |it| {
+                cx.peer.cancel_tickets(now, branch_id)?;
+                self.calls.change(branch_id, |it| {
                     (it.branch.invites, it.branch.is_cancel_asked, it.cancelling) =
                         (true, true, true)
                 });
-                ControlReply::Later(call, Until::Ticket(now + PATIENCE))
+                ControlReply::Later(branch_id, Until::Ticket(now + PATIENCE))
             }
             CallRequest::Expel(name) => {
                 let device = pick_member(cx, status, &name)?;
-                let id = cx.peer.expel(now, call, device)?;
+                let id = cx.peer.expel(now, branch_id, device)?;
                 status.polls.iter().filter(|poll| poll.id == id).try_for_each(unanswered)?;
-                self.questions.note_motion(call, id, device);
-                ControlReply::Later(call, Until::Counted(device, now + PATIENCE))
+                self.questions.note_motion(branch_id, id, device);
+                ControlReply::Later(branch_id, Until::Counted(device, now + PATIENCE))
             }
             CallRequest::LetIn(name) => {
                 let device = pick_member(cx, status, &name)?;
-                cx.peer.let_in(now, call, device)?;
-                ControlReply::Later(call, Until::LetIn(device, now + PATIENCE))
+                cx.peer.let_in(now, branch_id, device)?;
+                ControlReply::Later(branch_id, Until::LetIn(device, now + PATIENCE))
             }
             CallRequest::Vote { yes, question: Some(number), .. }
                 if let Some((_, device)) = self.questions.doubts.find(number) =>
@@ -74,7 +74,7 @@ impl Session {
                 if yes {
                     return self.obey(cx, status, CallRequest::LetIn(device.to_string()), sink);
                 }
-                self.questions.doubts.dismiss(call, device);
+                self.questions.doubts.dismiss(branch_id, device);
                 ControlReply::Now(self.polls(cx, std::slice::from_ref(status)))
             }
             CallRequest::ListPolls => {
@@ -89,19 +89,19 @@ impl Session {
                 unanswered(poll)?;
                 for asked in status.polls.iter().filter(|it| it.mine.is_none() && is_same(it, poll))
                 {
-                    cx.peer.vote(now, call, asked.id, yes)?;
-                    self.questions.note_answer(call, asked.id);
+                    cx.peer.vote(now, branch_id, asked.id, yes)?;
+                    self.questions.note_answer(branch_id, asked.id);
                 }
-                ControlReply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
+                ControlReply::Later(branch_id, Until::Counted(poll.subject, now + PATIENCE))
             }
             CallRequest::Talk | CallRequest::TalkOn | CallRequest::Urgent => {
                 if status.view.is_none() && status.regroup_offer.is_none() {
                     return Err(CommandError::NotSeated.into());
                 }
-                self.open_microphone(cx, call)?;
+                self.open_microphone(cx, branch_id)?;
                 let limit = matches!(order, CallRequest::Talk).then(|| now + TALK_LIMIT);
-                self.calls.change(call, |it| it.talk_limit = limit);
-                let open = Arc::new(Report::Microphone { open: true, call: call.to_string() });
+                self.calls.change(branch_id, |it| it.talk_limit = limit);
+                let open = Arc::new(Report::Microphone { open: true, call: branch_id.to_string() });
                 sink.send(open.clone());
                 self.audience.announce(open);
                 let faults = self.sound.iter().flat_map(|sound| sound.faults());
@@ -109,18 +109,18 @@ impl Session {
                     sink.send(Report::Sound(fault));
                 }
                 if matches!(order, CallRequest::Urgent) {
-                    self.press_urgent(cx, call);
+                    self.press_urgent(cx, branch_id);
                 }
-                if self.calls[&call].branch.held {
-                    sink.send(Report::Held { held: true, call: call.to_string() });
+                if self.calls[&branch_id].branch.held {
+                    sink.send(Report::Held { held: true, call: branch_id.to_string() });
                 }
-                ControlReply::Later(call, Until::Muted)
+                ControlReply::Later(branch_id, Until::Muted)
             }
             CallRequest::Leave => {
                 self.fallback = None;
-                self.calls.change(call, |call| call.stage = CallStage::Wanted);
-                self.hang_up(cx, call);
-                if let Some(report) = self.left_unsent(cx, call) {
+                self.calls.change(branch_id, |call| call.stage = CallStage::Wanted);
+                self.hang_up(cx, branch_id);
+                if let Some(report) = self.left_unsent(cx, branch_id) {
                     sink.send(report);
                 }
                 let carded = cx.peer.card().map_or(&[][..], |card| card.channels());
@@ -129,12 +129,12 @@ impl Session {
                     sink.send(report.clone());
                     self.audience.announce(report);
                 }
-                ControlReply::Later(call, Until::Ended)
+                ControlReply::Later(branch_id, Until::Ended)
             }
             CallRequest::Regroup => {
                 self.fallback = None;
-                cx.peer.try_disk(call)?;
-                regroup(cx, call, now + TRIAL)?
+                cx.peer.try_disk(branch_id)?;
+                regroup(cx, branch_id, now + TRIAL)?
             }
         })
     }
@@ -169,27 +169,29 @@ impl Session {
         let mut calls = self.open_calls(cx);
         if let Some(CallRequest::Vote { question: Some(number), .. }) = order {
             let shown = self.questions.find(*number);
-            calls.retain_mut(|CallStatus { call, polls, .. }| {
-                polls.retain(|poll| Some((*call, poll.id)) == shown);
+            calls.retain_mut(|CallStatus { branch_id, polls, .. }| {
+                polls.retain(|poll| Some((*branch_id, poll.id)) == shown);
                 !polls.is_empty()
-                    || self.questions.doubts.find(*number).is_some_and(|it| it.0 == *call)
+                    || self.questions.doubts.find(*number).is_some_and(|it| it.0 == *branch_id)
             });
             if calls.is_empty() {
                 return Err(Reason::NotPossible.because(format!("question {number} is not open")));
             }
         }
-        let title = |it: &CallStatus| (it.call, self.calls[&it.call].saved_title(cx, it.call));
+        let title = |it: &CallStatus| {
+            (it.branch_id, self.calls[&it.branch_id].saved_title(cx, it.branch_id))
+        };
         let titles = BTreeMap::from_iter(calls.iter().map(title));
-        let title = |status: &CallStatus| (titles[&status.call].as_str(), status.call);
+        let title = |status: &CallStatus| (titles[&status.branch_id].as_str(), status.branch_id);
         match name {
             Some(name) => {
                 let id = find("call", &name, &calls.iter().map(title).collect::<Vec<_>>())?;
-                calls.retain(|status| status.call == id);
+                calls.retain(|status| status.branch_id == id);
             }
             None => {
                 // Channels are always there, so any other call is the one that is meant.
                 let rank = |status: &CallStatus| {
-                    let call = &self.calls[&status.call];
+                    let call = &self.calls[&status.branch_id];
                     // A rung call that was saved counts only once the peer has had company in it.
                     // It then goes on counting, or a channel would get what was meant for one.
                     let is_dead = call.rung && !call.was_connected;
@@ -201,7 +203,7 @@ impl Session {
                     )
                 };
                 let fits = |status: &CallStatus| order.is_some_and(|it| is_awaited(status, it));
-                calls.retain(|status| self.calls[&status.call].is_shown());
+                calls.retain(|status| self.calls[&status.branch_id].is_shown());
                 let best = calls.iter().map(rank).max();
                 match calls.iter().any(fits) {
                     true => calls.retain(fits),
@@ -218,9 +220,9 @@ impl Session {
     }
 }
 
-pub(super) fn ticket(cx: &mut Context, call: CallId) -> Result<Report, CommandError> {
-    let ticket = cx.peer.invite(cx.now, call)?;
-    Ok(Report::Ticket { ticket: ticket.to_string(), call: ticket.call().to_string() })
+pub(super) fn ticket(cx: &mut Context, branch_id: BranchId) -> Result<Report, CommandError> {
+    let ticket = cx.peer.invite(cx.now, branch_id)?;
+    Ok(Report::Ticket { ticket: ticket.to_string(), call: ticket.branch_id().to_string() })
 }
 
 /// Whether the call has asked the person for such an order.
@@ -245,10 +247,10 @@ fn pick_member(cx: &Context, status: &CallStatus, word: &str) -> Result<DeviceId
     let seated = view.seats.iter().map(|seat| (&seat.name, seat.device));
     let listed = seated.chain(view.absent.iter().map(|gone| (&gone.name, gone.device)));
     let mut named = Vec::from_iter(listed.flat_map(|(name, device)| {
-        let names = [Some(name), cx.peer.callsign(status.call, &device)];
+        let names = [Some(name), cx.peer.callsign(status.branch_id, &device)];
         names.into_iter().flatten().map(move |name| (name.as_str(), device))
     }));
-    let mut unlisted = cx.peer.unlisted(cx.now, status.call);
+    let mut unlisted = cx.peer.unlisted(cx.now, status.branch_id);
     unlisted.extend(status.doubted.iter().map(|it| (it.device, it.name.clone())));
     if named.chunks(1).all(|one| find("member", word, one).is_err()) {
         named.extend(unlisted.iter().map(|(device, name)| (name.as_str(), *device)));
@@ -307,11 +309,13 @@ fn is_same(one: &Poll, other: &Poll) -> bool {
 }
 
 /// Regroups, or waits until the disk's trial is `due`.
-fn regroup(cx: &mut Context, call: CallId, due: Time) -> Result<ControlReply, CommandError> {
-    Ok(match cx.peer.regroup(cx.now, call) {
-        Err(CommandError::Untried) if cx.now < due => ControlReply::Later(call, Until::Tried(due)),
+fn regroup(cx: &mut Context, branch_id: BranchId, due: Time) -> Result<ControlReply, CommandError> {
+    Ok(match cx.peer.regroup(cx.now, branch_id) {
+        Err(CommandError::Untried) if cx.now < due => {
+            ControlReply::Later(branch_id, Until::Tried(due))
+        }
         // It asks for its seat back, on somebody's word.
-        successor if successor? == call => ControlReply::Now(moved(call, call)),
-        _ => ControlReply::Later(call, Until::Moved(cx.now + PATIENCE)),
+        successor if successor? == branch_id => ControlReply::Now(moved(branch_id, branch_id)),
+        _ => ControlReply::Later(branch_id, Until::Moved(cx.now + PATIENCE)),
     })
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_node::{
-    Act, CallId, Card, Context, DeviceId, Offered, PlanEdit, PlanNews, Refusal, Time,
+    Act, BranchId, Card, Context, DeviceId, Offered, PlanEdit, PlanNews, Refusal, Time,
 };
 
 use super::call::CallStage;
@@ -167,7 +167,7 @@ impl Session {
     }
 
     /// The peer is hanging up in `id`, unasked.
-    pub(super) fn handle_off_the_plan(&mut self, cx: &Context, id: CallId) {
+    pub(super) fn handle_off_the_plan(&mut self, cx: &Context, id: BranchId) {
         self.left_unsent(cx, id).into_iter().for_each(|report| self.audience.tell(id, report));
         let has_another = self.calls.iter().any(|(other, call)| *other != id && call.is_shown());
         let why = if self.is_shut(cx) { Refusal::Revoked } else { Refusal::Unassigned };
@@ -177,9 +177,9 @@ impl Session {
         }
     }
 
-    /// Tells the person if the plan keeps the cancel of their alert from reaching `call`.
-    pub(super) fn warn_of_cancel(&mut self, cx: &Context, call: CallId, sink: &Subscriber) {
-        let title = cx.peer.board().title(call.origin()).map(|(_, title)| title.clone());
+    /// Tells the person if the plan keeps the cancel of their alert from reaching `branch_id`.
+    pub(super) fn warn_of_cancel(&mut self, cx: &Context, branch_id: BranchId, sink: &Subscriber) {
+        let title = cx.peer.board().title(branch_id.call_id()).map(|(_, title)| title.clone());
         let is_lost = |title: &String| {
             let is_it = |it: &muster_node::Channel| it.name().as_str() == title;
             let mut moves = cx.peer.plan().deeds().map(|deed| &deed.act);

@@ -1,13 +1,13 @@
 //! Each frame that the peer plays.
 
-use muster_node::{CallId, Context, DeviceId, Frame};
+use muster_node::{BranchId, Context, DeviceId, Frame};
 
 use super::Session;
 
 impl Session {
     /// Takes what [`muster_node::Action::Play`] holds.
-    pub fn play(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId, frame: &Frame) {
-        let Some(id) = self.call_of(id.origin()) else { return };
+    pub fn play(&mut self, cx: &mut Context, id: BranchId, speaker: DeviceId, frame: &Frame) {
+        let Some(id) = self.call_of(id.call_id()) else { return };
         if self.log.is_some() {
             let seated_in = self.logged_call(cx, id, speaker);
             self.log_frame(cx, (id, seated_in), speaker, frame);
@@ -28,7 +28,13 @@ impl Session {
     }
 
     /// Gives it to the loudspeaker, if there is one. False if that passes it over.
-    fn sound_frame(&mut self, cx: &Context, id: CallId, speaker: DeviceId, frame: &Frame) -> bool {
+    fn sound_frame(
+        &mut self,
+        cx: &Context,
+        id: BranchId,
+        speaker: DeviceId,
+        frame: &Frame,
+    ) -> bool {
         let Some(sound) = &self.sound else { return true };
         let kind = || {
             let view = self.calls.view_of(id, &speaker).map(|it| &**it);

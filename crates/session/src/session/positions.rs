@@ -8,7 +8,7 @@ use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use muster_node::{
-    Body, CallId, CallStatus, Context, DeviceId, Held, Name, Note, NoteId, Origin, Position, Time,
+    Body, BranchId, CallId, CallStatus, Context, DeviceId, Held, Name, Note, NoteId, Position, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,10 +50,10 @@ pub struct Positions {
     map: Option<Box<dyn MapPort>>,
     /// Our own, and when it was taken.
     fix: Option<(Position, Time)>,
-    sent: BTreeMap<Origin, Sent>,
-    known: BTreeMap<(Origin, DeviceId), Known>,
+    sent: BTreeMap<CallId, Sent>,
+    known: BTreeMap<(CallId, DeviceId), Known>,
     /// The callsign and the call's title that each alert's sender has had on the map. They outlast the call.
-    labels: BTreeMap<(Origin, DeviceId), (String, String)>,
+    labels: BTreeMap<(CallId, DeviceId), (String, String)>,
     reminded_at: Time,
     /// Since when the end of each alert has gone to the map with no trouble.
     ending_since: BTreeMap<NoteId, Time>,
@@ -66,7 +66,7 @@ struct Sent {
     position: Position,
     at: Time,
     /// The seats that have been in touch ever since, each with the view that gave it.
-    reached: BTreeSet<(CallId, DeviceId, u32)>,
+    reached: BTreeSet<(BranchId, DeviceId, u32)>,
 }
 
 /// The position of a member's that came last. Its age runs by our clock, which nobody sets.
@@ -94,33 +94,35 @@ impl Positions {
     }
 
     /// A member's last, as old as it is now.
-    pub fn of(&self, now: Time, origin: Origin, device: &DeviceId) -> Option<Position> {
-        let Known { position, came_at, .. } = self.known.get(&(origin, *device))?;
+    pub fn of(&self, now: Time, call_id: CallId, device: &DeviceId) -> Option<Position> {
+        let Known { position, came_at, .. } = self.known.get(&(call_id, *device))?;
         Some(older(*position, (now - *came_at).as_secs()))
     }
 
     /// The same as it came, with the date of the fix.
-    pub fn dated(&self, origin: Origin, device: &DeviceId) -> Option<(Position, i64)> {
-        self.known.get(&(origin, *device)).map(|it| (it.position, it.date))
+    pub fn dated(&self, call_id: CallId, device: &DeviceId) -> Option<(Position, i64)> {
+        self.known.get(&(call_id, *device)).map(|it| (it.position, it.date))
     }
 
     /// Where the author of an alert last was.
     pub fn of_alert(&self, cx: &Context, note: &Note, today: i64) -> Option<Position> {
         let is_later =
-            self.known.get(&(note.origin, note.author)).is_some_and(|it| it.note.follows(note));
+            self.known.get(&(note.call_id, note.author)).is_some_and(|it| it.note.follows(note));
         let seen = cx.peer.board().get(note.id()).and_then(Held::last_seen);
         let seen = seen.map(|(position, date)| aged_since(position, date, today));
         let borne = seen.or_else(|| borne_by(cx, note, today));
         // Where somebody was before an alert that has no position may be anywhere.
-        self.of(cx.now, note.origin, &note.author).filter(|_| is_later || borne.is_some()).or(borne)
+        self.of(cx.now, note.call_id, &note.author)
+            .filter(|_| is_later || borne.is_some())
+            .or(borne)
     }
 
     pub fn reports(
         &self,
-        origin: Origin,
+        call_id: CallId,
         name: &dyn Fn(&DeviceId, Option<&Name>) -> Somebody,
     ) -> Vec<PositionReport> {
-        let known = self.known.iter().filter(|((of, _), _)| *of == origin);
+        let known = self.known.iter().filter(|((of, _), _)| *of == call_id);
         let report = |((_, device), Known { note, .. }): (&(_, _), &Known)| {
             let who = name(device, Some(&note.name));
             Some(PositionReport { who, position: note.body.position()?, time: time_of(note) })
@@ -208,14 +210,14 @@ impl Session {
         cx: &mut Context,
         statuses: &[CallStatus],
     ) -> Option<Time> {
-        let is_open = |origin: Origin| statuses.iter().any(|it| it.call.origin() == origin);
-        let is_kept = |key: &(Origin, DeviceId)| {
+        let is_open = |call_id: CallId| statuses.iter().any(|it| it.branch_id.call_id() == call_id);
+        let is_kept = |key: &(CallId, DeviceId)| {
             let mut marked = cx.peer.board().all().filter(|it| it.is_on_map());
-            is_open(key.0) || marked.any(|it| (it.note.origin, it.note.author) == *key)
+            is_open(key.0) || marked.any(|it| (it.note.call_id, it.note.author) == *key)
         };
         self.standby.positions.known.retain(|key, _| is_kept(key));
         self.standby.positions.labels.retain(|key, _| is_kept(key));
-        self.standby.positions.sent.retain(|origin, _| is_open(*origin));
+        self.standby.positions.sent.retain(|call_id, _| is_open(*call_id));
         let report = self.standby.positions.report(cx.now);
         if self.standby.positions.trouble != report.trouble {
             self.standby.positions.trouble.clone_from(&report.trouble);
@@ -223,27 +225,31 @@ impl Session {
         }
         let position = self.standby.positions.fresh(cx.now);
         self.remind_map(cx);
-        for status in
-            statuses.iter().filter(|it| self.calls.get(&it.call).is_some_and(|it| it.is_shown()))
+        for status in statuses
+            .iter()
+            .filter(|it| self.calls.get(&it.branch_id).is_some_and(|it| it.is_shown()))
         {
             let Some((position, view)) = position.zip(status.view.as_ref()) else { continue };
             let seats = view.seats.iter().filter(|seat| status.in_touch.contains(&seat.device));
-            let reached = BTreeSet::from_iter(seats.map(|it| (status.call, it.device, it.since.0)));
+            let reached =
+                BTreeSet::from_iter(seats.map(|it| (status.branch_id, it.device, it.since.0)));
             let is_due =
-                self.standby.positions.sent.get_mut(&status.call.origin()).is_none_or(|last| {
-                    last.reached.retain(|seat| reached.contains(seat));
-                    let way = (last.position.latitude - position.latitude)
-                        .hypot(last.position.longitude - position.longitude);
-                    let is_news = way > MOVED || last.reached != reached;
-                    let least = MOVING[0].max(MOVING[1] * view.seats.len() as u32);
-                    cx.now - last.at >= if is_news { least } else { STILL.max(least) }
-                });
+                self.standby.positions.sent.get_mut(&status.branch_id.call_id()).is_none_or(
+                    |last| {
+                        last.reached.retain(|seat| reached.contains(seat));
+                        let way = (last.position.latitude - position.latitude)
+                            .hypot(last.position.longitude - position.longitude);
+                        let is_news = way > MOVED || last.reached != reached;
+                        let least = MOVING[0].max(MOVING[1] * view.seats.len() as u32);
+                        cx.now - last.at >= if is_news { least } else { STILL.max(least) }
+                    },
+                );
             let note = (Body::Position(position), self.stamp());
-            if is_due && cx.peer.write_note(cx.now, status.call, note, None).is_ok() {
+            if is_due && cx.peer.write_note(cx.now, status.branch_id, note, None).is_ok() {
                 self.standby
                     .positions
                     .sent
-                    .insert(status.call.origin(), Sent { position, at: cx.now, reached });
+                    .insert(status.branch_id.call_id(), Sent { position, at: cx.now, reached });
             }
         }
         (self.standby.positions.is_on() || self.standby.positions.map.is_some())
@@ -263,7 +269,7 @@ impl Session {
             let (id, endings) = (note.id(), &mut self.standby.positions.ending_since);
             if stands {
                 let is_due = cx.peer.board().get(id).is_some_and(|held| {
-                    (held.is_on_map() || self.shown_call(note.origin).is_some())
+                    (held.is_on_map() || self.shown_call(note.call_id).is_some())
                         && !(held.is_cleared() && self.has_gone(&note))
                 });
                 if is_due {
@@ -290,20 +296,20 @@ impl Session {
         };
         // An alert may be passed on long after its author has moved. Its date alone cannot tell, for
         // its author's clock may have been set back.
-        let known = self.standby.positions.known.get(&(note.origin, note.author));
+        let known = self.standby.positions.known.get(&(note.call_id, note.author));
         let is_outdated = marker == Marker::Alert && known.is_some_and(|it| it.note.follows(note));
         if let Some(position) =
             borne_by(cx, note, self.stamp()).filter(|_| marker != Marker::Cancelled && !is_outdated)
         {
             let date = self.stamp() - i64::from(position.age);
             let known = Known { position, came_at: cx.now, date, note: note.clone() };
-            self.standby.positions.known.insert((note.origin, note.author), known);
+            self.standby.positions.known.insert((note.call_id, note.author), known);
         }
         // A position is not saved, but where to look for somebody must outlast a restart.
-        if let Some(seen) = self.standby.positions.dated(note.origin, &note.author)
+        if let Some(seen) = self.standby.positions.dated(note.call_id, &note.author)
             && (marker == Marker::Person || is_outdated)
         {
-            cx.peer.board_mut().set_last_seen(cx.now, (note.origin, note.author), seen);
+            cx.peer.board_mut().set_last_seen(cx.now, (note.call_id, note.author), seen);
         }
         self.mark(cx, note, marker);
     }
@@ -311,13 +317,14 @@ impl Session {
     fn mark(&mut self, cx: &mut Context, note: &Note, marker: Marker) {
         let Some(map) = &self.standby.positions.map else { return };
         cx.peer.board_mut().set_on_map(cx.now, note.id(), true);
-        let people = self.notes.people.get(&note.origin);
+        let people = self.notes.people.get(&note.call_id);
         let callsign = people.and_then(|people| people.callsign(&note.author)).map(Name::to_string);
         let callsign = callsign
-            .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
+            .unwrap_or_else(|| self.somebody(note.call_id, &note.author, Some(&note.name)).subject);
         let position = self.standby.positions.of_alert(cx, note, self.stamp());
-        let title = self.call_of(note.origin).map_or("", |call| self.calls[&call].title());
-        let (key, label) = ((note.origin, note.author), (callsign, title.to_owned()));
+        let title =
+            self.call_of(note.call_id).map_or("", |branch_id| self.calls[&branch_id].title());
+        let (key, label) = ((note.call_id, note.author), (callsign, title.to_owned()));
         let labels = &mut self.standby.positions.labels;
         if people.is_some() || !labels.contains_key(&key) {
             labels.insert(key, label);
@@ -325,7 +332,7 @@ impl Session {
         let (callsign, title) = &labels[&key];
         let xml = cot::event(
             marker,
-            (&note.author, note.origin),
+            (&note.author, note.call_id),
             callsign,
             title,
             position,
@@ -333,7 +340,7 @@ impl Session {
         );
         let own =
             self.listen.parse().map_or(Ipv6Addr::UNSPECIFIED.into(), |it: SocketAddr| it.ip());
-        map.show(MapEvent { device: note.author, origin: note.origin, marker, xml, own });
+        map.show(MapEvent { device: note.author, call_id: note.call_id, marker, xml, own });
     }
 }
 

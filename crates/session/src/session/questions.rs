@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, Context, DeviceId, Doubted, Motion, Poll, PollId, Time, View,
+    BranchId, CallStatus, Context, DeviceId, Doubted, Motion, Poll, PollId, Time, View,
 };
 
 use super::doubts::Doubts;
@@ -18,7 +18,7 @@ const LAPSE: Duration = Duration::from_secs(15);
 /// The open votes of all calls. No number is given twice in one run.
 #[derive(Default)]
 pub struct Questions {
-    open: BTreeMap<(CallId, PollId), Question>,
+    open: BTreeMap<(BranchId, PollId), Question>,
     pub doubts: Doubts,
     last_number: u32,
 }
@@ -39,16 +39,16 @@ impl Questions {
     pub fn follow(
         &mut self,
         cx: &Context,
-        call: CallId,
+        branch_id: BranchId,
         view: Option<&View>,
         poll: &Poll,
     ) -> Option<PollReport> {
-        self.number(cx.now, call, poll);
-        let mut report = self.report(cx, call, view, poll);
+        self.number(cx.now, branch_id, poll);
+        let mut report = self.report(cx, branch_id, view, poll);
         let cited = report.as_ref().map(|it| it.subject.clone());
-        let asked = std::mem::replace(&mut self.open.get_mut(&(call, poll.id))?.cited, cited);
+        let asked = std::mem::replace(&mut self.open.get_mut(&(branch_id, poll.id))?.cited, cited);
         if poll.outcome.is_some() {
-            self.open.remove(&(call, poll.id));
+            self.open.remove(&(branch_id, poll.id));
         }
         if (poll.motion, poll.outcome) == (Motion::Expel, Some(true)) {
             report.as_mut()?.subject = asked.unwrap_or_else(|| tag(&poll.name, poll.subject));
@@ -59,10 +59,12 @@ impl Questions {
     /// A try that outlasts its replacement was the live one, and was only heard of first. It is
     /// asked anew.
     pub fn review(&mut self, now: Time, statuses: &[CallStatus]) {
-        self.open.retain(|(call, _), _| statuses.iter().any(|status| status.call == *call));
+        self.open.retain(|(branch_id, _), _| {
+            statuses.iter().any(|status| status.branch_id == *branch_id)
+        });
         self.doubts.review(statuses, &mut self.last_number);
         for status in statuses {
-            status.polls.iter().for_each(|poll| self.number(now, status.call, poll));
+            status.polls.iter().for_each(|poll| self.number(now, status.branch_id, poll));
         }
         for question in self.open.values_mut() {
             if question.replaced_at.take_if(|at| now >= *at + LAPSE).is_some() {
@@ -72,46 +74,47 @@ impl Questions {
         }
     }
 
-    pub fn follow_doubt(&mut self, call: CallId, doubted: &Doubted) -> DoubtReport {
-        self.doubts.enter(call, doubted, &mut self.last_number)
+    pub fn follow_doubt(&mut self, branch_id: BranchId, doubted: &Doubted) -> DoubtReport {
+        self.doubts.enter(branch_id, doubted, &mut self.last_number)
     }
 
-    pub fn note_answer(&mut self, call: CallId, id: PollId) {
-        self.open.entry((call, id)).and_modify(|question| question.is_answered = true);
+    pub fn note_answer(&mut self, branch_id: BranchId, id: PollId) {
+        self.open.entry((branch_id, id)).and_modify(|question| question.is_answered = true);
     }
 
     /// Notes a vote that the person has asked for, and so has said yes to.
-    pub fn note_motion(&mut self, call: CallId, id: PollId, subject: DeviceId) {
-        self.enter(call, id, (Motion::Expel, subject));
-        self.note_answer(call, id);
+    pub fn note_motion(&mut self, branch_id: BranchId, id: PollId, subject: DeviceId) {
+        self.enter(branch_id, id, (Motion::Expel, subject));
+        self.note_answer(branch_id, id);
     }
 
     /// The vote that is shown under `number`, if one still is.
-    pub fn find(&self, number: u32) -> Option<(CallId, PollId)> {
+    pub fn find(&self, number: u32) -> Option<(BranchId, PollId)> {
         let mut shown = self.open.iter().filter(|(_, it)| it.replaced_at.is_none());
         shown.find(|(_, it)| it.number == number).map(|(key, _)| *key)
     }
 
     /// Those of one call that are shown, oldest first.
     pub fn list(&self, cx: &Context, status: &CallStatus) -> Vec<PollReport> {
-        let report = |poll| self.report(cx, status.call, status.view.as_deref(), poll);
+        let report = |poll| self.report(cx, status.branch_id, status.view.as_deref(), poll);
         let mut reports: Vec<_> = status.polls.iter().filter_map(report).collect();
         reports.sort_by_key(|report| report.number);
         reports
     }
 
-    fn number(&mut self, now: Time, call: CallId, poll: &Poll) {
+    fn number(&mut self, now: Time, branch_id: BranchId, poll: &Poll) {
         let about = (poll.motion, poll.subject);
-        let is_new = !self.open.contains_key(&(call, poll.id));
+        let is_new = !self.open.contains_key(&(branch_id, poll.id));
         if is_new && poll.motion == Motion::Admit && poll.outcome.is_none() {
-            let tries = self.open.iter_mut().filter(|(key, it)| (key.0, it.about) == (call, about));
+            let tries =
+                self.open.iter_mut().filter(|(key, it)| (key.0, it.about) == (branch_id, about));
             tries.for_each(|(_, earlier)| earlier.replaced_at = Some(now));
         }
-        self.enter(call, poll.id, about);
+        self.enter(branch_id, poll.id, about);
     }
 
-    fn enter(&mut self, call: CallId, id: PollId, about: (Motion, DeviceId)) {
-        self.open.entry((call, id)).or_insert_with(|| {
+    fn enter(&mut self, branch_id: BranchId, id: PollId, about: (Motion, DeviceId)) {
+        self.open.entry((branch_id, id)).or_insert_with(|| {
             self.last_number += 1;
             let number = self.last_number;
             Question { number, about, cited: None, is_answered: false, replaced_at: None }
@@ -121,14 +124,17 @@ impl Questions {
     fn report(
         &self,
         cx: &Context,
-        call: CallId,
+        branch_id: BranchId,
         view: Option<&View>,
         poll: &Poll,
     ) -> Option<PollReport> {
-        let question = self.open.get(&(call, poll.id)).filter(|it| it.replaced_at.is_none())?;
+        let question =
+            self.open.get(&(branch_id, poll.id)).filter(|it| it.replaced_at.is_none())?;
         let device = poll.subject.to_string();
         let subject = match view.filter(|view| view.seat(&poll.subject).is_some()) {
-            Some(view) => Vetting::new(cx.peer, call).cite(&label(view, &poll.subject), &device),
+            Some(view) => {
+                Vetting::new(cx.peer, branch_id).cite(&label(view, &poll.subject), &device)
+            }
             None => tag(&poll.name, poll.subject),
         };
         Some(PollReport {
@@ -144,11 +150,15 @@ impl Questions {
             mine: poll.mine,
             unasked: poll.mine.is_some()
                 && !question.is_answered
-                && cx.peer.answers_unasked(call, poll),
-            revoked: cx.peer.revoked_listeners(call).iter().any(|it| it.device == poll.subject),
+                && cx.peer.answers_unasked(branch_id, poll),
+            revoked: cx
+                .peer
+                .revoked_listeners(branch_id)
+                .iter()
+                .any(|it| it.device == poll.subject),
             about_me: poll.subject == cx.peer.device(),
             carried: poll.outcome,
-            call: call.to_string(),
+            call: branch_id.to_string(),
         })
     }
 }

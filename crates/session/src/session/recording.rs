@@ -1,6 +1,6 @@
 //! Logging each frame that is heard or sent, and recording it where its row will point.
 
-use muster_node::{CallId, Context, DeviceId, Frame};
+use muster_node::{BranchId, Context, DeviceId, Frame};
 use muster_voice::Reel;
 
 use super::Session;
@@ -12,7 +12,7 @@ impl Session {
     pub(super) fn log_frame(
         &mut self,
         cx: &Context,
-        (id, seated_in): (CallId, CallId),
+        (id, seated_in): (BranchId, BranchId),
         speaker: DeviceId,
         frame: &Frame,
     ) {
@@ -31,7 +31,7 @@ impl Session {
             let card = cx.peer.verified(seated_in).into_iter().find(|it| it.device == speaker);
             Label {
                 time,
-                call: seated_in,
+                branch_id: seated_in,
                 channel: view.map_or(call.title(), |it| it.charter.name.as_str()).to_owned(),
                 device: speaker,
                 name: view.map_or_else(|| tag("", speaker), |view| label(view, &speaker)),

@@ -27,10 +27,10 @@ impl Session {
         // The peer may still be hanging up in another branch of a call that the person is in.
         let mut statuses = cx.peer.status(cx.now);
         let is_unwritable = statuses.iter().any(|it| !it.writable);
-        statuses.retain(|status| self.calls.get(&status.call).is_some());
+        statuses.retain(|status| self.calls.get(&status.branch_id).is_some());
         for status in &statuses {
             self.review_call(cx, status);
-            self.review_presses(cx, status.call);
+            self.review_presses(cx, status.branch_id);
         }
         self.review_fallback(cx, &statuses);
         self.review_stopgap(cx);
@@ -54,10 +54,10 @@ impl Session {
                 self.audience.announce(Report::Log { trouble: state.err() });
             }
         }
-        for (call, mut waiter) in std::mem::take(self.audience.deciders()) {
+        for (branch_id, mut waiter) in std::mem::take(self.audience.deciders()) {
             // A leave that the members have not recorded lives only in the call's record.
-            match cx.peer.has_saved_decisions(call) {
-                None => self.audience.deciders().push((call, waiter)),
+            match cx.peer.has_saved_decisions(branch_id) {
+                None => self.audience.deciders().push((branch_id, waiter)),
                 Some(false) => _ = waiter.sink.send(Report::Error(unsaved(REFUSED))),
                 Some(true) if waiter.until == Until::Ended => fail_unless_kept(cx, waiter.sink),
                 Some(true) => {}
@@ -98,7 +98,7 @@ impl Session {
     }
 
     fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {
-        let (id, is_silenced) = (status.call, self.is_silenced(cx, status.call));
+        let (id, is_silenced) = (status.branch_id, self.is_silenced(cx, status.branch_id));
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.channel.clone_from(&status.channel);
         // No event tells of a view that the disk has refused.
@@ -161,8 +161,9 @@ impl Session {
     }
 
     fn review_fallback(&mut self, cx: &mut Context, statuses: &[CallStatus]) {
-        let open =
-            |status: &&CallStatus| self.calls.get(&status.call).is_some_and(ShownCall::is_shown);
+        let open = |status: &&CallStatus| {
+            self.calls.get(&status.branch_id).is_some_and(ShownCall::is_shown)
+        };
         let saved: Vec<_> = statuses.iter().filter(open).collect();
         let answered = |status: &&CallStatus| {
             status.view.is_some()
@@ -181,7 +182,7 @@ impl Session {
         let due = self.fallback.take_if(|(due, ..)| *due <= cx.now || saved.is_empty());
         let Some((_, title, ask)) = due else { return };
         for status in saved {
-            self.audience.announce(Report::NoAnswer { call: status.call.to_string() });
+            self.audience.announce(Report::NoAnswer { call: status.branch_id.to_string() });
         }
         self.restage(CallStage::Wanted, CallStage::Spare);
         self.stopgap = Some(self.start_call(cx, title, ask));

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, Context, Direction, Miss, Name, Origin, Peer, Ring, RingError, RingId, RingState, Time,
+    BranchId, CallId, Context, Direction, Miss, Name, Peer, Ring, RingError, RingId, RingState,
+    Time,
 };
 use muster_voice::{Microphone, Tone};
 use serde::{Deserialize, Serialize};
@@ -37,9 +38,9 @@ pub struct Rings {
     /// Each command's ring, and whether it has failed if that leads to no call.
     waiters: Vec<(RingId, bool, Subscriber)>,
     /// The call of a ring that is answered, until both are in it.
-    connecting: Option<(RingId, CallId)>,
+    connecting: Option<(RingId, BranchId)>,
     /// The last ring that was answered, and its call.
-    answered: Option<(RingId, Origin)>,
+    answered: Option<(RingId, CallId)>,
     tone_at: Time,
     /// A ring whose page has been closed.
     deserted: Option<RingId>,
@@ -53,8 +54,8 @@ impl Rings {
         !self.waiters.is_empty()
     }
 
-    pub fn is_connecting(&self, call: CallId) -> bool {
-        self.connecting.is_some_and(|(_, connecting)| connecting == call)
+    pub fn is_connecting(&self, branch_id: BranchId) -> bool {
+        self.connecting.is_some_and(|(_, connecting)| connecting == branch_id)
     }
 
     fn note_revoked(&mut self, peer: &Peer) {
@@ -90,10 +91,10 @@ impl Session {
     ) -> Result<(), Failure> {
         let current = cx.peer.current_ring().map(|ring| (ring.id, ring.direction));
         // A cancel can cross the answer, which has opened the microphone.
-        if let Some((answered, origin)) = self.rings.answered
+        if let Some((answered, call_id)) = self.rings.answered
             && matches!(dial, Dial::Decline(Some(shown)) if shown == answered)
         {
-            self.call_of(origin).into_iter().for_each(|id| self.mute(id));
+            self.call_of(call_id).into_iter().for_each(|id| self.mute(id));
             return Err(Reason::NotPossible.because(CROSSED));
         }
         let (ring, wants_call) = match dial {
@@ -144,8 +145,8 @@ impl Session {
         // The other person's answer must not end a call for help.
         let keeps_microphone = self.is_urgent() && ring.direction == Direction::Outgoing;
         let connecting = self.rings.connecting.take_if(|(id, _)| *id == ring.id);
-        if let RingState::Answered(call) = ring.state {
-            self.rings.answered = Some((ring.id, call.origin()));
+        if let RingState::Answered(branch_id) = ring.state {
+            self.rings.answered = Some((ring.id, branch_id.call_id()));
         }
         match ring.state {
             RingState::Looking => {}
@@ -156,25 +157,25 @@ impl Session {
                 let caller = ring.who.iter().filter(|_| ring.direction == Direction::Incoming);
                 caller.for_each(|who| self.standby.desk.note_caller(moment, who));
             }
-            RingState::Connecting(call) => {
-                let new = ShownCall::new(call, CallStage::Wanted);
+            RingState::Connecting(branch_id) => {
+                let new = ShownCall::new(branch_id, CallStage::Wanted);
                 self.calls.insert(ShownCall { muted: true, was_connected: true, ..new });
-                self.rings.connecting = Some((ring.id, call));
+                self.rings.connecting = Some((ring.id, branch_id));
                 // What is said from now on is meant for one person.
                 let talk =
                     self.sound.iter().filter(|_| !keeps_microphone).map(|sound| sound.talk());
                 talk.filter(|it| it.microphone() == Microphone::Open).for_each(|mut it| it.mute());
             }
             RingState::Answered(_) if self.is_urgent() => {}
-            RingState::Answered(call) if self.rings.deserted == Some(ring.id) => {
-                self.choose(cx, call);
-                self.mute(call);
+            RingState::Answered(branch_id) if self.rings.deserted == Some(ring.id) => {
+                self.choose(cx, branch_id);
+                self.mute(branch_id);
             }
-            RingState::Answered(call) => self.pick_up(cx, call),
+            RingState::Answered(branch_id) => self.pick_up(cx, branch_id),
             RingState::Missed(_) => {
-                if let Some((_, call)) = connecting {
-                    self.end(call, HowEnded::Left, None);
-                    self.calls.insert(ShownCall::new(call, CallStage::Over));
+                if let Some((_, branch_id)) = connecting {
+                    self.end(branch_id, HowEnded::Left, None);
+                    self.calls.insert(ShownCall::new(branch_id, CallStage::Over));
                 }
                 if ring.direction == Direction::Outgoing {
                     self.sound.iter().for_each(|sound| sound.sound(Tone::OffAir));
@@ -205,11 +206,11 @@ impl Session {
     /// Both people asked for this call, so it is like a telephone's: the microphone opens. A
     /// sentence on another call stays there while the button is held. An open microphone must move,
     /// or a whole channel would hear what was meant for one person.
-    fn pick_up(&mut self, cx: &mut Context, call: CallId) {
+    fn pick_up(&mut self, cx: &mut Context, branch_id: BranchId) {
         let microphone = self.sound.as_ref().map(|sound| sound.talk().microphone());
         if !matches!(microphone, Some(Microphone::Pressed(_))) {
             // It fails only where there is no sound at all.
-            let _ = self.open_microphone(cx, call);
+            let _ = self.open_microphone(cx, branch_id);
         }
     }
 

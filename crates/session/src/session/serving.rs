@@ -1,6 +1,6 @@
 //! Carrying out a request, and replying now or later.
 
-use muster_node::{CallId, CallStatus, Context, Name, Opening, Phase, Refusal, Ticket};
+use muster_node::{BranchId, CallStatus, Context, Name, Opening, Phase, Refusal, Ticket};
 
 use super::audience::{Until, Waiter};
 use super::call::{CallStage, ShownBranch, ShownCall};
@@ -14,7 +14,7 @@ use crate::report::Report;
 #[expect(clippy::large_enum_variant, reason = "it is only ever returned, never kept")]
 pub(super) enum ControlReply {
     Now(Report),
-    Later(CallId, Until),
+    Later(BranchId, Until),
 }
 
 impl Session {
@@ -53,21 +53,21 @@ impl Session {
                 return Err(Reason::HomeInUse.because("this device is up already"));
             }
             ControlRequest::Call { title, ask, .. } => {
-                let call = self.start_call(cx, title, ask);
-                self.attend(cx, call);
-                ControlReply::Later(call, Until::Ticket(cx.now + PATIENCE))
+                let branch_id = self.start_call(cx, title, ask);
+                self.attend(cx, branch_id);
+                ControlReply::Later(branch_id, Until::Ticket(cx.now + PATIENCE))
             }
             ControlRequest::Join(None) if self.stays_up => {
                 ControlReply::Now(self.status(cx, None)?)
             }
             ControlRequest::Join(ticket) => {
                 let ticket = ticket.ok_or(Reason::NotPossible.because("--add needs a ticket"))?;
-                let call = self.join(cx, &ticket);
-                self.once_seated(cx, call, Some(&mut sink))?
+                let branch_id = self.join(cx, &ticket);
+                self.once_seated(cx, branch_id, Some(&mut sink))?
             }
             ControlRequest::Channel { channel, opening } => {
-                let call = self.join_channel(cx, &channel, opening)?;
-                self.once_seated(cx, call, (opening != Opening::Alone).then_some(&mut sink))?
+                let branch_id = self.join_channel(cx, &channel, opening)?;
+                self.once_seated(cx, branch_id, (opening != Opening::Alone).then_some(&mut sink))?
             }
             ControlRequest::Events => {
                 for view in self.open_calls(cx).iter().filter_map(CallStatus::saved_view) {
@@ -114,12 +114,12 @@ impl Session {
             ControlRequest::Page | ControlRequest::History => return Ok(()),
             ControlRequest::Status { call } => ControlReply::Now(self.status(cx, call)?),
             ControlRequest::Addressee { call } => {
-                let call = self.addressee(cx, call)?;
-                ControlReply::Now(self.status(cx, Some(call.to_string()))?)
+                let branch_id = self.addressee(cx, call)?;
+                ControlReply::Now(self.status(cx, Some(branch_id.to_string()))?)
             }
             ControlRequest::Say { call, message } => {
-                let call = self.addressee(cx, Some(call))?;
-                self.queue_message(call, message, &mut sink)?
+                let branch_id = self.addressee(cx, Some(call))?;
+                self.queue_message(branch_id, message, &mut sink)?
             }
             ControlRequest::Order { call: None, order: CallRequest::ListPolls } => {
                 let calls = self.open_calls(cx);
@@ -129,9 +129,9 @@ impl Session {
                 let is_urgent = matches!(order, CallRequest::Urgent);
                 let call = call.map(|name| if is_urgent { self.present_id(name) } else { name });
                 let status = self.pick(cx, call, Some(&order));
-                let call = status.as_ref().ok().map(|it| it.call);
+                let branch_id = status.as_ref().ok().map(|it| it.branch_id);
                 let reply = match status.and_then(|it| self.obey(cx, &it, order, &mut sink)) {
-                    Err(failure) if is_urgent => Err(self.alert_instead(cx, call, failure)),
+                    Err(failure) if is_urgent => Err(self.alert_instead(cx, branch_id, failure)),
                     reply => reply,
                 }?;
                 self.standby.save(cx, &*self.host);
@@ -140,8 +140,8 @@ impl Session {
         };
         match reply {
             ControlReply::Now(report) => drop(sink.send(report)),
-            ControlReply::Later(call, until) => {
-                self.audience.wait(Waiter { call: call.origin(), until, sink })
+            ControlReply::Later(branch_id, until) => {
+                self.audience.wait(Waiter { call: branch_id.call_id(), until, sink })
             }
         }
         Ok(())
@@ -153,16 +153,16 @@ impl Session {
             || matches!(request, ControlRequest::Channel { channel, .. } if self.is_on(channel))
     }
 
-    /// The reply to a request to join `call`. A refusal is announced only when it changes, so
+    /// The reply to a request to join `branch_id`. A refusal is announced only when it changes, so
     /// `sink` is told of one that stands.
     fn once_seated(
         &mut self,
         cx: &mut Context,
-        call: CallId,
+        branch_id: BranchId,
         sink: Option<&mut Subscriber>,
     ) -> Result<ControlReply, Failure> {
-        self.attend(cx, call);
-        Ok(match self.open_calls(cx).into_iter().find(|status| status.call == call) {
+        self.attend(cx, branch_id);
+        Ok(match self.open_calls(cx).into_iter().find(|status| status.branch_id == branch_id) {
             // Whoever has just hung up may still hold a seat that is about to go.
             Some(CallStatus { view: Some(view), saved: true, phase, .. })
                 if phase != Phase::Joining =>
@@ -183,16 +183,16 @@ impl Session {
                     ),
                 ..
             }) => {
-                let shown = &self.calls[&call];
+                let shown = &self.calls[&branch_id];
                 if let Some(sink) = sink {
                     sink.send(Report::Refused {
                         why: shown.explain(refusal),
-                        call: call.to_string(),
+                        call: branch_id.to_string(),
                     });
                 }
-                ControlReply::Later(call, Until::Seated)
+                ControlReply::Later(branch_id, Until::Seated)
             }
-            _ => ControlReply::Later(call, Until::Seated),
+            _ => ControlReply::Later(branch_id, Until::Seated),
         })
     }
 
@@ -201,25 +201,25 @@ impl Session {
         cx: &mut Context,
         title: Option<Name>,
         ask: bool,
-    ) -> CallId {
+    ) -> BranchId {
         let usual = || format!("{}'s call", self.name).parse().unwrap_or(self.name.clone());
-        let call = cx.peer.start_call(cx.now, title.unwrap_or_else(usual), ask);
-        self.calls.insert(ShownCall::new(call, CallStage::Wanted));
-        call
+        let branch_id = cx.peer.start_call(cx.now, title.unwrap_or_else(usual), ask);
+        self.calls.insert(ShownCall::new(branch_id, CallStage::Wanted));
+        branch_id
     }
 
-    pub(super) fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
+    pub(super) fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> BranchId {
         let id = cx.peer.join(cx.now, ticket);
         let is_spare = self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Spare);
-        self.want(cx, id).branch.stands_in |= is_spare && id != ticket.call();
+        self.want(cx, id).branch.stands_in |= is_spare && id != ticket.branch_id();
         id
     }
 
     /// Notes that the person has asked to be in this branch.
-    pub(super) fn want(&mut self, cx: &mut Context, id: CallId) -> &mut ShownCall {
+    pub(super) fn want(&mut self, cx: &mut Context, id: BranchId) -> &mut ShownCall {
         self.stay(id);
         let asking = CallStage::Joining(cx.now);
-        match self.calls.of_mut(id.origin()) {
+        match self.calls.of_mut(id.call_id()) {
             Some(call) if call.is_open() && call.branch.id != id => {
                 (call.stage, call.muted) = (asking, false);
                 self.move_on(cx, id);
@@ -243,17 +243,17 @@ impl Session {
 
     /// Among channels that it joined by itself, the call that a person asks for is the one to talk on.
     /// Only `talk` takes a gateway's sound from the call that has it.
-    fn attend(&mut self, cx: &mut Context, call: CallId) {
+    fn attend(&mut self, cx: &mut Context, branch_id: BranchId) {
         self.audience.forget_failed_joins();
         let target =
             self.sound.as_ref().filter(|_| self.is_gateway()).and_then(|it| it.talk().target());
         let is_there = |it: &ShownCall| it.view.is_some() || it.channel.is_some();
         let is_taken =
-            target.is_some_and(|id| id != call && self.calls.get(&id).is_some_and(is_there));
+            target.is_some_and(|id| id != branch_id && self.calls.get(&id).is_some_and(is_there));
         if self.stays_up && is_taken {
-            self.audience.announce(Report::Microphone { open: false, call: call.to_string() });
+            self.audience.announce(Report::Microphone { open: false, call: branch_id.to_string() });
         } else if self.stays_up {
-            self.choose(cx, call);
+            self.choose(cx, branch_id);
         }
     }
 }

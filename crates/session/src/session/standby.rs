@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_node::{CallId, Card, Channel, Context, DeviceId, Opening, Time, View};
+use muster_node::{BranchId, Card, Channel, Context, DeviceId, Opening, Time, View};
 
 use super::Session;
 use super::call::{CallStage, ShownCall};
@@ -89,7 +89,7 @@ impl Session {
     }
 
     /// Notes that the person is back on a channel that they had left, if a ticket has led to `view`.
-    pub(super) fn come_back(&mut self, cx: &Context, id: CallId, view: &View) {
+    pub(super) fn come_back(&mut self, cx: &Context, id: BranchId, view: &View) {
         let ours = cx.peer.card().map(|card| card.organisation());
         let chartered = view.charter.channel.as_ref();
         let Some((_, channel)) = chartered.filter(|(of, _)| Some(*of) == ours) else { return };

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{CallId, Context, Event, Phase};
+use muster_node::{BranchId, Context, Event, Phase};
 
 use super::call::{CallStage, ShownCall};
 use super::{ControlRequest, Session, Subscriber};
@@ -19,7 +19,7 @@ impl Session {
         &mut self,
         cx: &mut Context,
         listen: SocketAddr,
-        lost: &[CallId],
+        lost: &[BranchId],
         request: ControlRequest,
         stdout: Subscriber,
     ) {
@@ -32,17 +32,17 @@ impl Session {
             listen: self.listen.clone(),
         });
         self.early_reports.drain(..).for_each(|report| self.audience.announce(report));
-        for call in lost {
-            self.audience.announce(Report::RecordLost { call: call.to_string() });
+        for branch_id in lost {
+            self.audience.announce(Report::RecordLost { call: branch_id.to_string() });
         }
         for saved in cx.peer.status(cx.now) {
             let is_over = saved.phase == Phase::Leaving;
-            if is_over && self.calls.of(saved.call.origin()).is_some() {
-                self.calls.leave(saved.call);
+            if is_over && self.calls.of(saved.branch_id.call_id()).is_some() {
+                self.calls.leave(saved.branch_id);
                 continue;
             }
             let stage = if is_over { CallStage::Over } else { CallStage::Spare };
-            self.calls.insert(ShownCall::new(saved.call, stage)).channel = saved.channel;
+            self.calls.insert(ShownCall::new(saved.branch_id, stage)).channel = saved.channel;
         }
         self.notes.resumed_at = self.calls.values().next().map(|_| cx.now);
         // The end of a call that was hung up has been logged.
@@ -50,7 +50,7 @@ impl Session {
             self.calls.has_left(&id)
                 || self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Over)
         };
-        let saved = || cx.peer.newest_views().filter(|view| !is_over(view.call()));
+        let saved = || cx.peer.newest_views().filter(|view| !is_over(view.branch_id()));
         self.log.iter_mut().for_each(|log| log.resume(cx.peer, saved().collect()));
         self.must_ask = matches!(request, ControlRequest::Call { ask: true, .. });
         let resumes = match request {
@@ -123,8 +123,8 @@ impl Session {
                 self.calls.change(*successor, |call| call.branch.id = *from);
             }
         }
-        for (call, event) in std::mem::take(&mut self.early) {
-            self.handle_event(cx, call, event);
+        for (branch_id, event) in std::mem::take(&mut self.early) {
+            self.handle_event(cx, branch_id, event);
         }
     }
 }

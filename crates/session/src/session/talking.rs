@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, Context, Frame, Origin, Phase, SpeakError, Time};
+use muster_node::{BranchId, CallId, CallStatus, Context, Frame, Phase, SpeakError, Time};
 use muster_voice::{Microphone, Tone};
 
 use super::audience::Until;
@@ -18,7 +18,7 @@ pub const ONE_CALL: &str = "this gateway serves one call: stop it, and start it 
 
 impl Session {
     /// Makes `id` the call that the button talks on. A file or synthetic audio starts at once.
-    pub fn choose(&mut self, cx: &mut Context, id: CallId) {
+    pub fn choose(&mut self, cx: &mut Context, id: BranchId) {
         self.next_review = self.next_review.map(|_| cx.now);
         if self.is_kept_off_the_radio(id) {
             return;
@@ -36,12 +36,16 @@ impl Session {
     }
 
     /// Has the button talk on `id` too, or no longer.
-    pub fn choose_also(&mut self, cx: &mut Context, id: CallId, is_on: bool) {
+    pub fn choose_also(&mut self, cx: &mut Context, id: BranchId, is_on: bool) {
         self.next_review = self.next_review.map(|_| cx.now);
         self.sound.iter().for_each(|sound| sound.talk().set_also(id, is_on));
     }
 
-    pub(super) fn open_microphone(&mut self, cx: &mut Context, id: CallId) -> Result<(), Failure> {
+    pub(super) fn open_microphone(
+        &mut self,
+        cx: &mut Context,
+        id: BranchId,
+    ) -> Result<(), Failure> {
         if self.audio == Audio::None {
             return Err(Reason::NotPossible.because("this peer was started with --audio none"));
         }
@@ -59,7 +63,7 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn mute(&mut self, id: CallId) {
+    pub(super) fn mute(&mut self, id: BranchId) {
         self.calls.change(id, |call| call.muted = true);
         for mut talk in self.sound.iter().map(|sound| sound.talk()) {
             if talk.selected() == Some(id) {
@@ -70,7 +74,7 @@ impl Session {
     }
 
     /// Ends a `talk` or an urgent press. A gateway has no button to be heard again by, so it goes on.
-    pub(super) fn end_talk(&mut self, id: CallId) {
+    pub(super) fn end_talk(&mut self, id: BranchId) {
         if self.is_gateway() {
             self.calls.change(id, |call| call.urgent_until = None);
             self.audience.dismiss(id, Until::Muted);
@@ -96,7 +100,7 @@ impl Session {
     }
 
     /// Whether it is a saved call of a radio gateway that was started on another.
-    fn is_kept_off_the_radio(&self, id: CallId) -> bool {
+    fn is_kept_off_the_radio(&self, id: BranchId) -> bool {
         self.has_radio() && self.calls.get(&id).is_some_and(|call| call.is_unasked)
     }
 
@@ -111,32 +115,35 @@ impl Session {
         let mut talk = sound.talk();
         let has_button = talk.microphone() != Microphone::Unattended;
         let offered = calls.iter().filter(|(_, muted)| !muted || has_button);
-        offered.clone().filter(|(_, muted)| *muted).for_each(|(status, _)| talk.add(status.call));
-        talk.set_calls(&Vec::from_iter(offered.map(|(status, _)| status.call)));
+        offered
+            .clone()
+            .filter(|(_, muted)| *muted)
+            .for_each(|(status, _)| talk.add(status.branch_id));
+        talk.set_calls(&Vec::from_iter(offered.map(|(status, _)| status.branch_id)));
         let has_company = calls.iter().any(|(status, _)| {
-            Some(status.call) == talk.selected()
+            Some(status.branch_id) == talk.selected()
                 && matches!(status.phase, Phase::Live | Phase::CutOff)
                 && status.view.as_ref().is_some_and(|view| view.seats.len() > 1)
         });
         sound.handle_calls(!calls.is_empty(), has_company);
         // No screen would show that the microphone is open there.
-        if statuses.iter().any(|it| Some(it.call) == talk.selected() && self.is_hidden(it)) {
+        if statuses.iter().any(|it| Some(it.branch_id) == talk.selected() && self.is_hidden(it)) {
             talk.mute();
         }
         statuses
             .iter()
             .filter(|it| self.is_hidden(it))
-            .for_each(|it| talk.set_also(it.call, false));
+            .for_each(|it| talk.set_also(it.branch_id, false));
     }
 
     /// A screen's button has gone down, at `since`.
-    pub fn press(&mut self, cx: &mut Context, id: CallId, since: Time) {
+    pub fn press(&mut self, cx: &mut Context, id: BranchId, since: Time) {
         let also = self.sound.as_ref().map(|sound| sound.talk().also().to_vec());
         also.into_iter().flatten().chain([id]).for_each(|id| self.begin_press(cx, id, since));
         self.update_sound(&cx.peer.status(cx.now));
     }
 
-    fn begin_press(&mut self, cx: &mut Context, id: CallId, since: Time) {
+    fn begin_press(&mut self, cx: &mut Context, id: BranchId, since: Time) {
         cx.peer.press(cx.now, id, since);
         self.next_review = self.next_review.map(|_| cx.now);
         if !self.is_gateway() {
@@ -161,12 +168,12 @@ impl Session {
         }
     }
 
-    pub(super) fn is_live(&self, id: CallId) -> bool {
+    pub(super) fn is_live(&self, id: BranchId) -> bool {
         self.calls.get(&id).is_some_and(|call| call.is_shown() && !call.muted)
             && self.sound.as_ref().is_none_or(|sound| sound.talk().target() == Some(id))
     }
 
-    pub fn speak(&mut self, cx: &mut Context, id: CallId, frame: &Frame, began: Time) {
+    pub fn speak(&mut self, cx: &mut Context, id: BranchId, frame: &Frame, began: Time) {
         let urgent = self.review_urgent(cx, id);
         cx.peer.set_urgent(id, urgent);
         self.sound.iter().for_each(|sound| sound.step(frame.sequence, cx.peer.rung(cx.now, id)));
@@ -198,11 +205,11 @@ impl Session {
     }
 
     /// The person's branch of each of these calls.
-    fn branches(&self, calls: Vec<Origin>) -> Vec<CallId> {
-        calls.into_iter().filter_map(|origin| self.call_of(origin)).collect()
+    fn branches(&self, calls: Vec<CallId>) -> Vec<BranchId> {
+        calls.into_iter().filter_map(|call_id| self.call_of(call_id)).collect()
     }
 
     fn shown(&self, status: &CallStatus) -> Option<&ShownCall> {
-        self.calls.get(&status.call).filter(|call| call.is_shown())
+        self.calls.get(&status.branch_id).filter(|call| call.is_shown())
     }
 }

@@ -5,8 +5,8 @@
 use std::sync::{Arc, mpsc};
 
 use muster_node::{
-    Action, App, Authority, CallId, Channel, Context, Ending, Event, FRAME_PERIOD, Home, Metronome,
-    Name, Node, Person, ViewNumber,
+    Action, App, Authority, BranchId, Channel, Context, Ending, Event, FRAME_PERIOD, Home,
+    Metronome, Name, Node, Person, ViewNumber,
 };
 
 use super::call::{CallStage, ShownCall};
@@ -42,13 +42,17 @@ fn a_fork_is_reported_and_closes_the_microphone_until_the_person_opens_it() {
     let (sink, reports) = Subscriber::new();
     let muted = node.handle().call(|session, cx| {
         session.audience.follow(sink);
-        let call = session.start_call(cx, None, false);
-        session.choose(cx, call);
-        let before = session.calls[&call].muted;
-        session.handle_event(cx, call, Event::Forked { view: ViewNumber(7), signers: Vec::new() });
-        let after = session.calls[&call].muted;
-        session.open_microphone(cx, call).unwrap();
-        [before, after, session.calls[&call].muted]
+        let branch_id = session.start_call(cx, None, false);
+        session.choose(cx, branch_id);
+        let before = session.calls[&branch_id].muted;
+        session.handle_event(
+            cx,
+            branch_id,
+            Event::Forked { view: ViewNumber(7), signers: Vec::new() },
+        );
+        let after = session.calls[&branch_id].muted;
+        session.open_microphone(cx, branch_id).unwrap();
+        [before, after, session.calls[&branch_id].muted]
     });
     assert_eq!(muted, Ok([false, true, false]));
     assert!(reports.try_iter().any(|it| matches!(*it, Report::Forked { view: 7, .. })));
@@ -81,8 +85,8 @@ fn an_urgent_press_that_is_heard_before_the_first_view_is_reported_with_it() {
     let heard = node.handle().call(|session, cx| {
         session.audience.follow(sink);
         session.next_review = Some(cx.now);
-        let call = session.start_call(cx, None, false);
-        session.handle_event(cx, call, Event::Urgent(muster_node::DeviceId([7; 32]), 1));
+        let branch_id = session.start_call(cx, None, false);
+        session.handle_event(cx, branch_id, Event::Urgent(muster_node::DeviceId([7; 32]), 1));
     });
     heard.unwrap();
     let next = || reports.recv_timeout(std::time::Duration::from_secs(45)).ok();
@@ -122,10 +126,11 @@ fn synthetic_frames_that_were_due_before_a_seat_are_not_for_it() {
         session.metronome = None;
         Starved(session)
     });
-    let call = speaker.handle().call(|Starved(it), cx| it.start_call(cx, None, false)).unwrap();
+    let branch_id =
+        speaker.handle().call(|Starved(it), cx| it.start_call(cx, None, false)).unwrap();
     let ticket = (0..4_500).find_map(|_| {
         std::thread::sleep(std::time::Duration::from_millis(10));
-        speaker.with(move |peer, now| peer.invite(now, call)).unwrap().ok()
+        speaker.with(move |peer, now| peer.invite(now, branch_id)).unwrap().ok()
     });
     let (ear, played) = mpsc::channel();
     let listen = move |_: &mut Context, action| {
@@ -148,7 +153,7 @@ fn after_a_move((stage, muted): (CallStage, bool), has_asked: bool) -> (bool, bo
     let node = start(Home::open(folder.path()).unwrap());
     let moved = node.handle().call(move |session, cx| {
         let from = session.start_call(cx, None, false);
-        let to = from.origin().branch(CallId([7; 16]));
+        let to = from.call_id().branch(BranchId([7; 16]));
         session.calls.insert(ShownCall { muted, ..ShownCall::new(from, stage) });
         if has_asked {
             session.want(cx, to);

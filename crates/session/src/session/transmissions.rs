@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use muster_node::{CallId, Context, DeviceId, FRAME_PERIOD, Frame, Name, Origin, Time};
+use muster_node::{BranchId, CallId, Context, DeviceId, FRAME_PERIOD, Frame, Name, Time};
 use muster_voice::Clip;
 
 use self::missed::Debts;
@@ -41,17 +41,17 @@ pub struct Transmissions {
     count: u32,
     frames: usize,
     /// Each speaker's last.
-    last: BTreeMap<(Origin, DeviceId), u32>,
+    last: BTreeMap<(CallId, DeviceId), u32>,
     urgent_at: Option<Time>,
     /// Those that the ears have been given, in order, each with the command that waits.
-    replays: VecDeque<(u32, CallId, Subscriber)>,
+    replays: VecDeque<(u32, BranchId, Subscriber)>,
     debts: Debts,
     /// When each speaker was last told that it is not played.
-    passed_over: BTreeMap<(Origin, DeviceId), Time>,
+    passed_over: BTreeMap<(CallId, DeviceId), Time>,
 }
 
 struct Transmission {
-    origin: Origin,
+    call_id: CallId,
     speaker: DeviceId,
     time: Timestamp,
     began: Time,
@@ -74,13 +74,13 @@ impl Transmissions {
     pub fn hear(
         &mut self,
         (now, host): (Time, &dyn HostPort),
-        call: CallId,
+        branch_id: BranchId,
         speaker: DeviceId,
         frame: &Frame,
         is_urgent: bool,
     ) {
         self.urgent_at = self.urgent_at.max(is_urgent.then_some(now));
-        self.keep((now, host), call, speaker, frame).is_urgent |= is_urgent;
+        self.keep((now, host), branch_id, speaker, frame).is_urgent |= is_urgent;
     }
 
     /// Whether an urgent voice is being played.
@@ -88,45 +88,51 @@ impl Transmissions {
         self.urgent_at.is_some_and(|at| now - at < PAUSE)
     }
 
-    pub fn replaying(&self, origin: Origin) -> Option<u32> {
-        self.replays.back().filter(|(_, call, _)| call.origin() == origin).map(|it| it.0)
+    pub fn replaying(&self, call_id: CallId) -> Option<u32> {
+        self.replays
+            .back()
+            .filter(|(_, branch_id, _)| branch_id.call_id() == call_id)
+            .map(|it| it.0)
     }
 
     pub fn latest(
         &self,
-        call: CallId,
+        branch_id: BranchId,
         me: DeviceId,
         name: &dyn Fn(&DeviceId, Option<&Name>) -> Somebody,
     ) -> Vec<TransmissionReport> {
-        let latest = self.of(call).rev().take(MAX_SHOWN);
+        let latest = self.of(branch_id).rev().take(MAX_SHOWN);
         let mut reports =
-            Vec::from_iter(latest.map(|(number, it)| it.report(number, call, me, name)));
+            Vec::from_iter(latest.map(|(number, it)| it.report(number, branch_id, me, name)));
         reports.reverse();
         reports
     }
 
-    fn of(&self, call: CallId) -> impl DoubleEndedIterator<Item = (u32, &Transmission)> {
-        self.all.iter().filter(move |(_, it)| it.origin == call.origin()).map(|(at, it)| (*at, it))
+    fn of(&self, branch_id: BranchId) -> impl DoubleEndedIterator<Item = (u32, &Transmission)> {
+        self.all
+            .iter()
+            .filter(move |(_, it)| it.call_id == branch_id.call_id())
+            .map(|(at, it)| (*at, it))
     }
 
     fn keep(
         &mut self,
         (now, host): (Time, &dyn HostPort),
-        call: CallId,
+        branch_id: BranchId,
         speaker: DeviceId,
         frame: &Frame,
     ) -> &mut Transmission {
         while self.frames >= MAX_FRAMES {
             self.forget_oldest();
         }
-        let origin = call.origin();
-        let last = self.last.entry((origin, speaker)).or_default();
+        let call_id = branch_id.call_id();
+        let last = self.last.entry((call_id, speaker)).or_default();
         if self.all.get(last).is_none_or(|it| it.is_over(now) || !it.clip.takes(frame)) {
             self.count += 1;
             *last = self.count;
         }
         let transmission = self.all.entry(*last).or_insert_with(|| Transmission {
-            origin,
+            call_id,
             speaker,
             time: host.date(),
             began: now,
@@ -154,8 +160,8 @@ impl Transmissions {
     fn forget_oldest(&mut self) {
         let Some((number, oldest)) = self.all.pop_first() else { return };
         self.frames -= oldest.clip.frames();
-        if self.last.get(&(oldest.origin, oldest.speaker)) == Some(&number) {
-            self.last.remove(&(oldest.origin, oldest.speaker));
+        if self.last.get(&(oldest.call_id, oldest.speaker)) == Some(&number) {
+            self.last.remove(&(oldest.call_id, oldest.speaker));
         }
     }
 }
@@ -176,7 +182,7 @@ impl Transmission {
     fn report(
         &self,
         number: u32,
-        call: CallId,
+        branch_id: BranchId,
         me: DeviceId,
         name: &dyn Fn(&DeviceId, Option<&Name>) -> Somebody,
     ) -> TransmissionReport {
@@ -190,7 +196,7 @@ impl Transmission {
             urgent: self.is_urgent,
             mine: self.speaker == me,
             missed_by,
-            call: call.to_string(),
+            call: branch_id.to_string(),
         }
     }
 }
@@ -204,9 +210,9 @@ impl Session {
     ) -> Result<(), Failure> {
         self.sound.as_ref().ok_or(Reason::NotPossible.because(NO_SOUND))?;
         let mut transmissions = Vec::new();
-        for call in self.meant(cx, name)? {
-            let numbers = self.transmissions.of(call).map(|(number, _)| number);
-            transmissions.extend(numbers.filter_map(|number| self.transmission(call, number)));
+        for branch_id in self.meant(cx, name)? {
+            let numbers = self.transmissions.of(branch_id).map(|(number, _)| number);
+            transmissions.extend(numbers.filter_map(|number| self.transmission(branch_id, number)));
         }
         transmissions.sort_by_key(|it| it.number);
         sink.send(Report::Transmissions { transmissions });
@@ -221,12 +227,12 @@ impl Session {
         number: Option<u32>,
         mut sink: Subscriber,
     ) -> Result<(), Failure> {
-        let (call, number, clip) =
+        let (branch_id, number, clip) =
             self.choose_clip(cx, name, number, |it| number.is_some() || it.reach.is_none())?;
         self.sound.iter().try_for_each(|sound| sound.check_output())?;
         self.sound.iter().for_each(|sound| sound.replay(Some(clip.clone())));
-        self.tell_of_replay(call, number, ReplayState::Playing, &mut sink);
-        self.transmissions.replays.push_back((number, call, sink));
+        self.tell_of_replay(branch_id, number, ReplayState::Playing, &mut sink);
+        self.transmissions.replays.push_back((number, branch_id, sink));
         Ok(())
     }
 
@@ -242,30 +248,31 @@ impl Session {
             false => Err(Reason::NotPossible.because("the replay was interrupted")),
         };
         let state = if outcome.is_ok() { ReplayState::Played } else { ReplayState::Interrupted };
-        if let Some((number, call, mut sink)) = self.transmissions.replays.pop_front() {
-            self.tell_of_replay(call, number, state, &mut sink);
+        if let Some((number, branch_id, mut sink)) = self.transmissions.replays.pop_front() {
+            self.tell_of_replay(branch_id, number, state, &mut sink);
             outcome.unwrap_or_else(|failure| _ = sink.send(Report::Error(failure)));
         }
     }
 
     fn tell_of_replay(
         &mut self,
-        call: CallId,
+        branch_id: BranchId,
         number: u32,
         state: ReplayState,
         sink: &mut Subscriber,
     ) {
-        if let Some(transmission) = self.transmission(call, number) {
+        if let Some(transmission) = self.transmission(branch_id, number) {
             let report = Arc::new(Report::Replay { state, transmission });
             sink.send(report.clone());
             self.audience.announce(report);
         }
     }
 
-    fn transmission(&self, call: CallId, number: u32) -> Option<TransmissionReport> {
-        let name =
-            |device: &DeviceId, said: Option<&Name>| self.somebody(call.origin(), device, said);
-        Some(self.transmissions.all.get(&number)?.report(number, call, self.device, &name))
+    fn transmission(&self, branch_id: BranchId, number: u32) -> Option<TransmissionReport> {
+        let name = |device: &DeviceId, said: Option<&Name>| {
+            self.somebody(branch_id.call_id(), device, said)
+        };
+        Some(self.transmissions.all.get(&number)?.report(number, branch_id, self.device, &name))
     }
 
     /// The transmission of this number, or else the latest, of those that `fit`.
@@ -275,15 +282,16 @@ impl Session {
         name: Option<String>,
         number: Option<u32>,
         fits: impl Fn(&Transmission) -> bool,
-    ) -> Result<(CallId, u32, Arc<Clip>), Failure> {
+    ) -> Result<(BranchId, u32, Arc<Clip>), Failure> {
         self.sound.as_ref().ok_or(Reason::NotPossible.because(NO_SOUND))?;
         let calls = self.meant(cx, name)?.into_iter();
-        let all = calls.flat_map(|call| self.transmissions.of(call).map(move |it| (call, it)));
+        let all = calls
+            .flat_map(|branch_id| self.transmissions.of(branch_id).map(move |it| (branch_id, it)));
         let fitting =
             all.filter(|(_, (at, it))| number.is_none_or(|number| number == *at) && fits(it));
         let problem = "no such transmission is kept: they last 15 minutes";
-        let (call, (number, it)) =
+        let (branch_id, (number, it)) =
             fitting.max_by_key(|(_, (at, _))| *at).ok_or(Reason::NotPossible.because(problem))?;
-        Ok((call, number, it.clip.clone()))
+        Ok((branch_id, number, it.clip.clone()))
     }
 }

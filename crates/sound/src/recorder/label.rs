@@ -24,7 +24,7 @@ pub fn path(label: &Label, folder: &Path) -> PathBuf {
 pub fn reel(label: &Label) -> Reel {
     let (time, title) =
         (format!("{:.3}", label.time), format!("{} on {}", who(label), label.channel));
-    let (device, call) = (label.device.to_string(), label.call.to_string());
+    let (device, call) = (label.device.to_string(), label.branch_id.to_string());
     let tags = [
         ("TITLE", title.as_str()),
         ("ARTIST", &label.name),
@@ -47,7 +47,7 @@ fn harmless(name: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use muster_node::{CallId, DeviceId};
+    use muster_node::{BranchId, DeviceId};
 
     use super::*;
 
@@ -55,7 +55,7 @@ mod tests {
     fn no_name_leads_out_of_the_folder_or_is_too_long_for_it() {
         let label = |channel: &str, name: &str| Label {
             time: "2027-01-08T23:59:58.25+01:00".parse().unwrap(),
-            call: CallId([1; 16]),
+            branch_id: BranchId([1; 16]),
             channel: channel.into(),
             device: DeviceId([2; 32]),
             name: name.into(),

@@ -1,6 +1,6 @@
 use std::time::Instant;
 
-use muster_node::{CallId, DeviceId};
+use muster_node::{BranchId, DeviceId};
 use muster_voice::{FRAME, Mouth};
 
 use super::*;
@@ -9,10 +9,10 @@ use super::*;
 #[test]
 fn the_first_frames_are_in_the_file_at_once_and_follow_its_name() {
     let folder = tempfile::tempdir().unwrap();
-    let (call, began) = (CallId([1; 16]), now() + Duration::from_secs(3_600));
+    let (branch_id, began) = (BranchId([1; 16]), now() + Duration::from_secs(3_600));
     let label = |callsign: Option<&str>| Label {
         time: jiff::Timestamp::UNIX_EPOCH,
-        call,
+        branch_id,
         channel: "Ops".into(),
         device: DeviceId([2; 32]),
         name: "Ann".into(),
@@ -22,7 +22,8 @@ fn the_first_frames_are_in_the_file_at_once_and_follow_its_name() {
     let (recorder, mut mouth) = (Recorder::start(folder.path()).unwrap(), Mouth::default());
     let take = recorder.begin(began, || label(None)).unwrap();
     let words: [f32; FRAME] = std::array::from_fn(|at| (at as f32 / 7.0).sin() / 4.0);
-    let mut frames = std::iter::repeat_with(|| mouth.say(began, &words, call).unwrap()).flatten();
+    let mut frames =
+        std::iter::repeat_with(|| mouth.say(began, &words, branch_id).unwrap()).flatten();
     for (count, callsign) in [(1, None), (RELABEL, Some("MED-9"))] {
         let said = Vec::from_iter(frames.by_ref().take(count).map(|it| it.frame));
         said.iter().for_each(|frame| _ = take.add(began, frame, &|| label(callsign)));

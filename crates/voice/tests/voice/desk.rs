@@ -1,6 +1,6 @@
 //! Several channels at one desk: each heard in its own way, and one press on several.
 
-use muster_base::{CallId, DeviceId};
+use muster_base::{BranchId, DeviceId};
 use muster_voice::{Ears, Mix, RATE, Route, Talk};
 
 use crate::signal::*;
@@ -57,7 +57,7 @@ fn whoever_talks_on_several_of_our_channels_is_heard_once_by_the_loudest() {
 
 #[test]
 fn a_press_reaches_the_added_calls_until_another_is_chosen() {
-    let (mut talk, [rung, regrouped]) = (Talk::default(), [3, 4].map(|it| CallId([it; 16])));
+    let (mut talk, [rung, regrouped]) = (Talk::default(), [3, 4].map(|it| BranchId([it; 16])));
     talk.set_calls(&[OPS, MEDICS, rung]);
     talk.press(at(0));
     talk.set_also(MEDICS, true);

@@ -11,8 +11,8 @@ fn interrupted(mut mouth: Mouth, has_button: bool, gain: f32) -> Vec<Spoken> {
     for now in (0..5_000).step_by(20) {
         let talks = (500..1_000).contains(&now);
         let live = sound[..FRAME].iter().map(|sample| if talks { gain * sample } else { 0.0 });
-        let call = (talks || !has_button).then_some(MEDICS);
-        sent.extend(mouth.capture(at(now), at(now), &Vec::from_iter(live), call));
+        let branch_id = (talks || !has_button).then_some(MEDICS);
+        sent.extend(mouth.capture(at(now), at(now), &Vec::from_iter(live), branch_id));
         if let Some(frames) = message.peek().and_then(|words| mouth.say(at(now), words, OPS)) {
             sent.extend(frames);
             message.next();
@@ -33,7 +33,7 @@ fn a_message_gives_way_to_the_microphone_and_neither_loses_a_frame_or_shapes_the
         let is_on_time = |it: &Spoken| it.frame.sequence < 120 + live_frames as u32;
         assert!(loud.iter().all(is_on_time), "a period is counted twice");
         let [message, same] =
-            [&loud, &soft].map(|it| Vec::from_iter(it.iter().filter(|it| it.call == OPS)));
+            [&loud, &soft].map(|it| Vec::from_iter(it.iter().filter(|it| it.branch_id == OPS)));
         assert_eq!((message.len(), loud.len()), (100, 100 + live_frames));
         assert!(message == same);
     }

@@ -2,12 +2,12 @@
 
 use std::f32::consts::TAU;
 
-use muster_base::{CallId, DeviceId, Time};
+use muster_base::{BranchId, DeviceId, Time};
 use muster_media::Frame;
 use muster_voice::{FRAME, Mouth, RATE};
 
-pub const OPS: CallId = CallId([1; 16]);
-pub const MEDICS: CallId = CallId([2; 16]);
+pub const OPS: BranchId = BranchId([1; 16]);
+pub const MEDICS: BranchId = BranchId([2; 16]);
 pub const ANN: DeviceId = DeviceId([1; 32]);
 
 pub fn at(millis: usize) -> Time {

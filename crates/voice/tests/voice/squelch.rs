@@ -60,5 +60,5 @@ fn what_waited_for_the_squelch_to_open_on_one_call_is_not_sent_to_the_next() {
     mouth.set_squelch(true);
     assert_eq!(mouth.capture(at(0), at(0), &[0.0; 9 * FRAME], Some(MEDICS)), []);
     let spoken = mouth.capture(at(180), at(180), &vowel(1)[..FRAME], Some(OPS));
-    assert!(spoken.iter().map(|it| (it.call, it.began)).eq([(OPS, at(180))]));
+    assert!(spoken.iter().map(|it| (it.branch_id, it.began)).eq([(OPS, at(180))]));
 }

@@ -1,4 +1,4 @@
-use muster_base::{CallId, Time};
+use muster_base::{BranchId, Time};
 use muster_voice::{BLOCK, FRAME, FRAME_BYTES, Intake, Microphone, Mouth, Talk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -23,18 +23,18 @@ fn nothing_said_while_muted_or_to_another_call_shapes_a_frame() {
         let mut mouth = Mouth::default();
         let mut frames = Vec::new();
         for (n, block) in vowel(1).chunks(BLOCK).enumerate() {
-            let (call, gain) = match n {
+            let (branch_id, gain) = match n {
                 ..11 | 41..51 => (Some(MEDICS), medics),
                 11..21 | 31..41 | 61.. => (None, muted),
                 _ => (Some(OPS), 1.0),
             };
             let block: Vec<_> = block.iter().map(|sample| sample * gain).collect();
-            frames.extend(mouth.capture(at(n * 10), at(n * 10), &block, call));
+            frames.extend(mouth.capture(at(n * 10), at(n * 10), &block, branch_id));
         }
         frames
     };
     assert_eq!(frames(1.0, 1.0), frames(1.0, 0.0));
-    let to_ops = |medics| frames(medics, 1.0).into_iter().filter(|it| it.call == OPS);
+    let to_ops = |medics| frames(medics, 1.0).into_iter().filter(|it| it.branch_id == OPS);
     assert!(to_ops(1.0).eq(to_ops(0.0)));
     let sequences: Vec<_> = to_ops(1.0).map(|it| it.frame.sequence).collect();
     assert_eq!(sequences, [10, 11, 12, 13, 14, 15, 16, 25, 26, 27, 28, 29, 30, 31]);
@@ -93,7 +93,7 @@ fn a_stuck_button_lets_go_after_a_minute_however_often_it_repeats() {
 fn an_open_microphone_closes_on_wake_join_or_a_change_of_call() {
     let closers: [fn(&mut Talk); 4] = [
         |talk| assert!(talk.tick(at(110_000))),
-        |talk| talk.set_calls(&[OPS, MEDICS, muster_base::CallId([3; 16])]),
+        |talk| talk.set_calls(&[OPS, MEDICS, muster_base::BranchId([3; 16])]),
         |talk| talk.set_calls(&[MEDICS]),
         |talk| talk.select(MEDICS),
     ];
@@ -121,10 +121,10 @@ fn holding_the_button_talks_even_if_the_microphone_was_open() {
 
 #[test]
 fn the_button_goes_back_through_all_the_calls_that_were_chosen() {
-    let [first, second] = [8, 9].map(|id| CallId([id; 16]));
+    let [first, second] = [8, 9].map(|id| BranchId([id; 16]));
     let mut talk = Talk::default();
     talk.set_calls(&[OPS, MEDICS, first, second]);
-    [MEDICS, first, second].into_iter().for_each(|call| talk.select(call));
+    [MEDICS, first, second].into_iter().for_each(|branch_id| talk.select(branch_id));
     talk.set_calls(&[OPS, MEDICS, first]);
     assert_eq!(talk.selected(), Some(first));
     talk.set_calls(&[OPS, MEDICS]);
@@ -151,7 +151,7 @@ fn a_file_talks_with_no_button_and_no_limit() {
 
 #[test]
 fn a_file_never_moves_on_to_another_call_by_itself() {
-    let (asked, saved) = (CallId([8; 16]), CallId([9; 16]));
+    let (asked, saved) = (BranchId([8; 16]), BranchId([9; 16]));
     let mut talk = Talk::unattended();
     talk.set_calls(&[asked]);
     talk.set_calls(&[asked, saved]);
@@ -166,12 +166,12 @@ fn a_file_never_moves_on_to_another_call_by_itself() {
 /// A pipe's estimate of when its sound was captured can step back.
 #[test]
 fn a_source_whose_clock_steps_back_over_a_mark_is_heard_again() {
-    let (mut mouth, call) = (Mouth::default(), Some(CallId([1; 16])));
+    let (mut mouth, branch_id) = (Mouth::default(), Some(BranchId([1; 16])));
     let at = |ms: u64| Time::from_micros(1_000 * ms);
     let began = [980, 1_000, 995, 1_015, 1_035].map(|captured| {
         // The peer gives the same mark with each frame that it refuses.
         mouth.cut(at(1_000));
-        mouth.capture(at(1_100), at(captured), &[0.1; FRAME], call).pop().unwrap().began
+        mouth.capture(at(1_100), at(captured), &[0.1; FRAME], branch_id).pop().unwrap().began
     });
     assert_eq!(began, [980, 1_000, 995, 1_015, 1_015].map(at));
 }

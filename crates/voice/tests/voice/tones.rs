@@ -2,7 +2,7 @@
 
 use std::f64::consts::TAU;
 
-use muster_base::CallId;
+use muster_base::BranchId;
 use muster_voice::{BLOCK, Clip, Mouth, RATE, Resampler};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -14,7 +14,7 @@ fn faintest(hertz: f64, height: f32, noise: f32, random: &mut ChaCha8Rng) -> f32
     let wave = (0..16_000).map(|at| height * (TAU * hertz * f64::from(at) / 8_000.0).sin() as f32);
     let sent = Vec::from_iter(wave.map(|it| it + noise * random.random_range(-1.0..1.0f32)));
     let (wide, mut clip) = (Resampler::new(8_000, RATE).convert(&sent), Clip::default());
-    for spoken in Mouth::default().capture(at(0), at(0), &wide, Some(CallId([1; 16]))) {
+    for spoken in Mouth::default().capture(at(0), at(0), &wide, Some(BranchId([1; 16]))) {
         clip.add(&spoken.frame);
     }
     let heard = Vec::from_iter(std::sync::Arc::new(clip).samples());

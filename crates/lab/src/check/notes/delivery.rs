@@ -5,7 +5,7 @@ mod orders;
 
 use std::ops::Range;
 
-use muster_node::{CallId, NoteId};
+use muster_node::{BranchId, NoteId};
 
 use super::{Post, Written};
 use crate::check::chain::Commit;
@@ -243,9 +243,11 @@ impl Round<'_> {
         let Some(barring) = chain.commits.iter().find(|it| it.view.barred.contains(&device)) else {
             return NEVER;
         };
-        let seat = |view: &Commit| view.seats.get(&holder).map(|it| (view.call, it.since));
+        let seat = |view: &Commit| view.seats.get(&holder).map(|it| (view.branch_id, it.since));
         let Some(kept) = chain.before(barring).and_then(seat) else { return 0 };
-        let ends = |view: &&Commit| seat(view).map_or(view.call == barring.call, |it| it != kept);
+        let ends = |view: &&Commit| {
+            seat(view).map_or(view.branch_id == barring.branch_id, |it| it != kept)
+        };
         chain.commits.iter().filter(|it| it.at >= barring.at).find(ends).map_or(NEVER, |it| it.at)
     }
 
@@ -397,14 +399,16 @@ impl Round<'_> {
 
 fn live(post: &Post, who: CastIndex) -> Spans {
     let notes = &post.case.cast[who].notes;
-    let ends = |call: CallId, from: usize| {
-        let mut later = notes[from..].iter().filter(|it| it.call == call);
+    let ends = |branch_id: BranchId, from: usize| {
+        let mut later = notes[from..].iter().filter(|it| it.branch_id == branch_id);
         later
             .find(|it| matches!(it.note, Note::Live(false) | Note::Ended))
             .map_or(NEVER, |it| it.at)
     };
     let starts = notes.iter().enumerate().filter(|(_, it)| it.note == Note::Live(true));
-    starts.map(|(at, it)| it.at..ends(it.call, at).min(end_of_life(post, who, it.life))).collect()
+    starts
+        .map(|(at, it)| it.at..ends(it.branch_id, at).min(end_of_life(post, who, it.life)))
+        .collect()
 }
 
 /// Just before the next begins, so that no stretch runs through both.

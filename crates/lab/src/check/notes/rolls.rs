@@ -16,8 +16,8 @@ pub fn check(post: &Post, findings: &mut Findings) {
             // A restart may lose the latest names, but not those that the note itself bears.
             let (first, latest) = ((it.id, None), (it.id, Some(it.life)));
             match &it.memo {
-                &Memo::Called(call) => {
-                    let Some(view) = post.newest(who, it, call).map(|it| &it.view) else {
+                &Memo::Called(branch_id) => {
+                    let Some(view) = post.newest(who, it, branch_id).map(|it| &it.view) else {
                         continue;
                     };
                     let dropped = view.absent.iter().filter(|it| it.dropped).map(|it| it.device);

@@ -39,7 +39,7 @@ fn leak(
 ) -> Option<String> {
     let view = post.case.chain.commits.iter().find(|view| view.id == under);
     let Some(view) =
-        view.and_then(|view| post.newest(who, it, view.call)).filter(|it| it.id == under)
+        view.and_then(|view| post.newest(who, it, view.branch_id)).filter(|it| it.id == under)
     else {
         return Some(format!("under view {}, which was not its newest", under.number));
     };
@@ -77,8 +77,8 @@ fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
         let mut phases =
             notes.filter(|it| matches!(it.note, Note::Live(_) | Note::Leaving | Note::Ended));
         phases.next().is_some_and(|live| {
-            let before =
-                phases.find(|it| it.call == live.call && !matches!(it.note, Note::Live(_)));
+            let before = phases
+                .find(|it| it.branch_id == live.branch_id && !matches!(it.note, Note::Live(_)));
             live.note == Note::Live(true) && before.is_some_and(|it| it.note == Note::Leaving)
         })
     };

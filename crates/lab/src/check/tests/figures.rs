@@ -133,8 +133,8 @@ fn an_old_key_that_is_taken_up_again_after_a_stay_does_not_stretch_a_leave_to_it
     let old = story.last();
     story.commit(change(2030, &[0, 1, 2], &[0, 1, 2]));
     story.deed(3000, Deed::Cut(1));
-    let Action::Sealed(call, sealed) = story.seal(1, &old, 175, 175) else { unreachable!() };
-    story.act(3520, 1, Action::Sealed(call, Sealed { to: vec![2], ..sealed }));
+    let Action::Sealed(branch_id, sealed) = story.seal(1, &old, 175, 175) else { unreachable!() };
+    story.act(3520, 1, Action::Sealed(branch_id, Sealed { to: vec![2], ..sealed }));
     assert_eq!(story.check().timed.remove_ms, exactly(1, 100.0));
 }
 

@@ -279,7 +279,7 @@ fn a_dropped_member_is_owed_audio_until_the_speaker_knows_and_is_still_to_be_hea
 fn one_who_regroups_is_owed_audio_even_if_the_old_call_goes_on() {
     let regrouped = |goes_on: bool| {
         let mut story = Story::new(3, 4000);
-        let moved = Event::Moved { successor: muster_node::CallId([8; 16]) };
+        let moved = Event::Moved { successor: muster_node::BranchId([8; 16]) };
         story.act(2000, 2, Action::Event(CALL, moved));
         story.lost.push((0, 2, 2000..3000));
         if goes_on {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_membership::{Charter, Content};
-use muster_node::{Action, CallId, Digest, EpochSecret, Event, Trace, View, ViewNumber};
+use muster_node::{Action, BranchId, Digest, EpochSecret, Event, Trace, View, ViewNumber};
 
 use super::promises::split;
 use super::story::{CALL, Change, Story, change, ms};
@@ -12,7 +12,7 @@ use crate::record::{Deed, DiskState, PeerIndex, next_sequence};
 use crate::report::Promise;
 
 const SECRET: [u8; 32] = [9; 32];
-pub const RELATIVE: CallId = CallId([9; 16]);
+pub const RELATIVE: BranchId = BranchId([9; 16]);
 
 pub fn as_first(content: Content) -> Arc<View> {
     let number = ViewNumber(1);
@@ -27,7 +27,8 @@ pub fn found_relative(story: &mut Story, members: &[PeerIndex], barred: &[PeerIn
     let draft =
         story.draft(&Change { barred: barred.into(), ..change(3000, &members[..1], members) });
     let ancestors = vec![(CALL, story.last().number.into())];
-    let charter = Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
+    let charter =
+        Arc::new(Charter { branch_id: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
     let view = as_first(Content { charter, ..Content::clone(&draft) });
     story.act(3000, members[0], Action::Trace(RELATIVE, Trace::Installed(view.clone(), None)));
     view
@@ -112,7 +113,7 @@ fn a_microphone_that_is_cut_off_reaches_the_barred_only_by_its_persons_act() {
 
 #[test]
 fn a_microphone_that_is_cut_off_may_follow_only_a_vote_that_it_has_seen() {
-    let leaks = |to: Option<CallId>, untold: &[PeerIndex]| {
+    let leaks = |to: Option<BranchId>, untold: &[PeerIndex]| {
         let mut story = Story::new(5, 4000);
         story.head(900, to, untold);
         story.press(1100, 0, CALL);
@@ -125,7 +126,7 @@ fn a_microphone_that_is_cut_off_may_follow_only_a_vote_that_it_has_seen() {
     };
     assert!(!leaks(Some(RELATIVE), &[]));
     assert!(leaks(None, &[]) && leaks(Some(RELATIVE), &[0]));
-    assert!(leaks(Some(CallId([8; 16])), &[]), "the quorum chose another call");
+    assert!(leaks(Some(BranchId([8; 16])), &[]), "the quorum chose another call");
 }
 
 #[test]
@@ -138,7 +139,7 @@ fn a_view_that_seats_the_barred_may_name_only_a_drawn_key_that_is_kept_from_them
         // Peer 0 knows of the bar by the time that it first has this view of a relative.
         let ancestors = vec![(CALL, old.number.into())];
         let charter =
-            Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&old.charter) });
+            Arc::new(Charter { branch_id: RELATIVE, ancestors, ..Charter::clone(&old.charter) });
         let view = as_first(Content { charter, ..Content::clone(&old) });
         for &peer in keyed {
             story.act(3000, peer, Action::Trace(RELATIVE, Trace::Installed(view.clone(), None)));
@@ -161,7 +162,7 @@ fn a_key_that_was_shared_with_the_barred_is_given_up_as_soon_as_the_bar_is_known
         let old = story.last();
         let ancestors = vec![(CALL, old.number.into())];
         let charter =
-            Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&old.charter) });
+            Arc::new(Charter { branch_id: RELATIVE, ancestors, ..Charter::clone(&old.charter) });
         let view = as_first(Content { charter, ..Content::clone(&old) });
         story.act(1200, 0, Action::Trace(RELATIVE, Trace::Installed(view.clone(), None)));
         story.expel(1400, 4, &[0, 1, 2]);
@@ -182,7 +183,8 @@ fn leaks_in_a_successor(
     story.act(2990, 0, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
     let draft = story.draft(&change(3000, &[signer], &[signer, follower]));
     let ancestors = vec![(CALL, ViewNumber(closed).into())];
-    let charter = Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
+    let charter =
+        Arc::new(Charter { branch_id: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
     let (step, seats) = (Digest([step; 32]), draft.seats[..1].to_vec());
     let first = as_first(Content { charter, step, seats, ..Content::clone(&draft) });
     let number = ViewNumber(2);
@@ -275,7 +277,8 @@ fn a_split_in_one_relative_does_not_excuse_a_bridged_pair_in_another() {
     let mut story = Story::new(3, 14_000);
     let draft = story.draft(&change(1500, &[3], &[3, 4]));
     let ancestors = vec![(CALL, story.last().number.into())];
-    let charter = Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
+    let charter =
+        Arc::new(Charter { branch_id: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
     let relative = as_first(Content { charter, ..Content::clone(&draft) });
     for peer in [3, 4] {
         story.deed(1400, Deed::Join(peer, 0));

@@ -18,7 +18,7 @@ use crate::record::entry::Act;
 use crate::record::{self, Applied, CallPlan, Deed, DiskState, Log, PeerIndex, Recorder};
 use crate::report::RunReport;
 
-pub const CALL: CallId = CallId([7; 16]);
+pub const CALL: BranchId = BranchId([7; 16]);
 const FRAME_BYTES: usize = 20;
 const DELAY_US: u64 = 30_000;
 
@@ -41,7 +41,7 @@ pub struct Story {
 enum Moment {
     Action(Action),
     Synced,
-    Pressed(CallId),
+    Pressed(BranchId),
     Acted(Act),
 }
 
@@ -49,7 +49,7 @@ enum Moment {
 #[derive(Clone, Default)]
 pub struct Change {
     /// The relative that it votes to go to.
-    pub heading: Option<CallId>,
+    pub heading: Option<BranchId>,
     pub at: u64,
     /// The first is the proposer.
     pub voters: Vec<PeerIndex>,
@@ -130,8 +130,8 @@ impl Story {
         self.moments.push((ms(at), peer, Moment::Action(action)));
     }
 
-    pub fn press(&mut self, at: u64, peer: PeerIndex, call: CallId) {
-        self.moments.push((ms(at), peer, Moment::Pressed(call)));
+    pub fn press(&mut self, at: u64, peer: PeerIndex, branch_id: BranchId) {
+        self.moments.push((ms(at), peer, Moment::Pressed(branch_id)));
     }
 
     /// The peer's person chooses Regroup, which sets out for [`RELATIVE`].
@@ -148,7 +148,7 @@ impl Story {
     }
 
     /// The last three of five vote to go `to` a relative, or no longer. All but the `untold` learn of it.
-    pub fn head(&mut self, at: u64, to: Option<CallId>, untold: &[PeerIndex]) {
+    pub fn head(&mut self, at: u64, to: Option<BranchId>, untold: &[PeerIndex]) {
         let vote = change(at, &[2, 3, 4], &[0, 1, 2, 3, 4]);
         self.commit(Change { heading: to, untold: untold.into(), ..vote });
     }
@@ -249,7 +249,7 @@ impl Story {
             hang_ups: 0,
             lines: Default::default(),
             charter: Charter {
-                call: CALL,
+                branch_id: CALL,
                 name: name.clone(),
                 ask: false,
                 rung: false,
@@ -334,7 +334,7 @@ impl Story {
             match moment {
                 Moment::Action(action) => recorder.action(now, action),
                 Moment::Synced => recorder.write_done(now, CALL, true),
-                Moment::Pressed(call) => recorder.pressed(now, *call),
+                Moment::Pressed(branch_id) => recorder.pressed(now, *branch_id),
                 Moment::Acted(act) => recorder.acted(now, CALL, *act),
             }
         }

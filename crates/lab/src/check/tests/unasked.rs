@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use muster_membership::{Charter, Content};
 use muster_node::{
-    Action, CallId, Digest, Ending, EpochSecret, Event, Incarnation, Phase, Trace, View, ViewNumber,
+    Action, BranchId, Digest, Ending, EpochSecret, Event, Incarnation, Phase, Trace, View,
+    ViewNumber,
 };
 
 use super::promises::{assert_breaks, split};
@@ -14,7 +15,7 @@ use crate::record::entry::Act;
 use crate::record::{Deed, DiskState, PeerIndex, next_sequence};
 use crate::report::Promise;
 
-const OTHER: CallId = CallId([8; 16]);
+const OTHER: BranchId = BranchId([8; 16]);
 
 /// Peers 0 and 1 are cut off from three others, and get the key of a relative. Some `act` first.
 fn seated_elsewhere(act: &[PeerIndex]) -> Story {
@@ -175,14 +176,14 @@ fn a_device_that_is_barred_later_owed_an_act_before() {
 
 #[test]
 fn the_members_of_a_closings_successor_may_scout_before_they_are_live() {
-    const CLOSED_TO: CallId = CallId([8; 16]);
+    const CLOSED_TO: BranchId = BranchId([8; 16]);
     let moves = |step: u8, members: &[PeerIndex]| {
         let mut story = Story::new(5, 4000);
         story.deed(1000, split(&[0, 1, 5], &[2, 3, 4]));
         let draft = story.draft(&change(2500, &[1], members));
         let ancestors = vec![(CALL, story.last().number.into())];
         let charter =
-            Arc::new(Charter { call: CLOSED_TO, ancestors, ..Charter::clone(&draft.charter) });
+            Arc::new(Charter { branch_id: CLOSED_TO, ancestors, ..Charter::clone(&draft.charter) });
         let first =
             as_first(Content { charter, step: Digest([step; 32]), ..Content::clone(&draft) });
         story.act(2500, 1, Action::Event(CALL, Event::Moved { successor: CLOSED_TO }));
@@ -197,7 +198,7 @@ fn the_members_of_a_closings_successor_may_scout_before_they_are_live() {
 
 #[test]
 fn a_regroup_that_was_chosen_just_before_a_first_seat_covers_only_the_call_that_it_follows() {
-    let follows = |chosen: CallId, hangs_up: bool| {
+    let follows = |chosen: BranchId, hangs_up: bool| {
         let mut story = Story::new(5, 4000);
         story.deed(1000, Deed::Join(5, 0));
         story.commit(Change { untold: vec![5], ..change(1100, &[0, 1, 2], &[0, 1, 2, 3, 4, 5]) });
@@ -212,7 +213,7 @@ fn a_regroup_that_was_chosen_just_before_a_first_seat_covers_only_the_call_that_
         !seated_later(story, 5, 3100).check().broke(Promise::Minority)
     };
     assert!(follows(RELATIVE, false));
-    assert!(!follows(CallId([8; 16]), false) && !follows(RELATIVE, true));
+    assert!(!follows(BranchId([8; 16]), false) && !follows(RELATIVE, true));
 }
 
 #[test]
@@ -231,7 +232,7 @@ fn a_hang_up_frees_a_device_of_a_second_record_that_it_restarted_with() {
 
 #[test]
 fn records_that_are_found_after_the_one_that_is_shown_do_not_take_its_place() {
-    const LEFT: CallId = CallId([6; 16]);
+    const LEFT: BranchId = BranchId([6; 16]);
     let is_free = |hangs_up: bool, has_third: bool| {
         may_be_seated(|story| {
             story.restart(2200, 1);
@@ -360,7 +361,7 @@ fn may_be_seated(happens: impl FnOnce(&mut Story)) -> bool {
     !is_unasked(seated_later(story, 1, 3100), 1)
 }
 
-fn offer(story: &mut Story, at: u64, successor: CallId) {
+fn offer(story: &mut Story, at: u64, successor: BranchId) {
     story.act(at, 1, Action::Event(CALL, Event::RegroupOffered { successor }));
 }
 
@@ -409,19 +410,20 @@ fn a_press_with_no_voice_follows_only_the_call_on_offer() {
 }
 
 /// A closing of `closed` gives peer 1 its only seat in `heir`, and takes it there.
-fn close(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
+fn close(story: &mut Story, at: u64, closed: BranchId, heir: BranchId) {
     sign_closing(story, at, closed, heir);
     story.act(at, 1, Action::Event(heir, Event::Phase(Phase::Live)));
 }
 
-fn sign_closing(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
+fn sign_closing(story: &mut Story, at: u64, closed: BranchId, heir: BranchId) {
     learn_closing(story, at, closed, heir, 1);
 }
 
-fn learn_closing(story: &mut Story, at: u64, closed: CallId, heir: CallId, signer: PeerIndex) {
+fn learn_closing(story: &mut Story, at: u64, closed: BranchId, heir: BranchId, signer: PeerIndex) {
     let draft = story.draft(&change(at, &[signer], &[signer]));
     let ancestors = vec![(closed, story.last().number.into())];
-    let charter = Arc::new(Charter { call: heir, ancestors, ..Charter::clone(&draft.charter) });
+    let charter =
+        Arc::new(Charter { branch_id: heir, ancestors, ..Charter::clone(&draft.charter) });
     let first = as_first(Content { charter, step: Digest([1; 32]), ..Content::clone(&draft) });
     story.act(at, 1, Action::Event(CALL, Event::Moved { successor: heir }));
     story.act(at, 1, Action::Trace(heir, Trace::Installed(first.clone(), None)));
@@ -560,7 +562,7 @@ fn only_a_member_that_has_lately_reached_a_majority_may_take_a_silent_seat() {
 }
 
 /// Whether peer 1 may go to the relative, after these votes, each with those who miss it.
-fn may_go(votes: &[(Option<CallId>, &[PeerIndex])]) -> bool {
+fn may_go(votes: &[(Option<BranchId>, &[PeerIndex])]) -> bool {
     let mut story = Story::new(5, 4000);
     for (at, (to, untold)) in (1200..).step_by(200).zip(votes) {
         story.head(at, *to, untold);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use super::quorum::{may_scout, was_voted};
 use crate::check::witness::{CastIndex, Noted};
@@ -20,7 +20,7 @@ pub struct Consents<'a> {
     played: usize,
     holdings: Holdings,
     /// The call that the person was last shown.
-    shown: Option<CallId>,
+    shown: Option<BranchId>,
     has_voice: bool,
     standing: Vec<Consent>,
     /// Each may have left a request behind, and so covers one more seat, which nobody may use.
@@ -29,9 +29,9 @@ pub struct Consents<'a> {
 
 #[derive(Clone, Copy)]
 struct Consent {
-    to: CallId,
+    to: BranchId,
     /// The call in which it was given. To enter any other spends it.
-    given_in: CallId,
+    given_in: BranchId,
     ground: Noted,
 }
 
@@ -48,28 +48,28 @@ impl<'a> Consents<'a> {
     }
 
     /// The call that it holds, or the last that it entered of those.
-    pub fn own(&self) -> Option<CallId> {
-        self.holdings.held.last().map(|own| own.call)
+    pub fn own(&self) -> Option<BranchId> {
+        self.holdings.held.last().map(|own| own.branch_id)
     }
 
     /// Where the `next` note takes the person. Nobody goes with the closing of a call that they have
     /// hung up, though their device signs it.
-    pub fn destination(&self, next: &Noted) -> Option<CallId> {
-        let is_held = || self.holdings.held.iter().any(|it| it.call == next.call);
+    pub fn destination(&self, next: &Noted) -> Option<BranchId> {
+        let is_held = || self.holdings.held.iter().any(|it| it.branch_id == next.branch_id);
         match next.note {
-            Note::Moved(to) if !is_held() && closes(self.case, next.call, to) => None,
+            Note::Moved(to) if !is_held() && closes(self.case, next.branch_id, to) => None,
             _ => next.home(),
         }
     }
 
-    /// Whether it may be in `call`.
-    pub fn cover(&self, call: CallId, at: Micros) -> bool {
-        self.standing.iter().rev().any(|it| self.leads(it, call, at))
+    /// Whether it may be in `branch_id`.
+    pub fn cover(&self, branch_id: BranchId, at: Micros) -> bool {
+        self.standing.iter().rev().any(|it| self.leads(it, branch_id, at))
     }
 
-    /// Whether it may have a seat in `call`, if only a silent one.
-    pub fn cover_seat(&self, call: CallId, at: Micros) -> bool {
-        self.standing.iter().rev().any(|it| self.seats(it, call, at))
+    /// Whether it may have a seat in `branch_id`, if only a silent one.
+    pub fn cover_seat(&self, branch_id: BranchId, at: Micros) -> bool {
+        self.standing.iter().rev().any(|it| self.seats(it, branch_id, at))
     }
 
     /// Whether its person has asked for a new call, if there is none to follow.
@@ -77,30 +77,30 @@ impl<'a> Consents<'a> {
         self.standing.iter().any(|it| self.is_open_ended(it, at))
     }
 
-    /// Uses up a request for a seat in `call` that it had made with consent, if there is one.
-    pub fn take_request(&mut self, call: CallId, at: Micros) -> bool {
+    /// Uses up a request for a seat in `branch_id` that it had made with consent, if there is one.
+    pub fn take_request(&mut self, branch_id: BranchId, at: Micros) -> bool {
         let spent = std::mem::take(&mut self.spent);
-        self.spent = spent.iter().copied().filter(|it| !self.seats(it, call, at)).collect();
+        self.spent = spent.iter().copied().filter(|it| !self.seats(it, branch_id, at)).collect();
         self.spent.len() < spent.len()
     }
 
     pub fn advance(&mut self) {
         let (noted, before) = (self.notes[self.played], self.own());
-        let Noted { call, note, at, .. } = noted;
+        let Noted { branch_id, note, at, .. } = noted;
         self.played += 1;
-        if before.is_some_and(|own| own != call) && is_found_hung_up(self.notes, &noted)
+        if before.is_some_and(|own| own != branch_id) && is_found_hung_up(self.notes, &noted)
             || is_leftover(self.case, self.who, &noted)
         {
             return;
         }
         self.holdings.advance(self.notes, self.played - 1);
         let (own, shown) = (self.own(), self.shown.or(before));
-        let is_theirs = [before, shown].contains(&Some(call));
-        if own == Some(call) && matches!(note, Note::Live(_) | Note::Ended) {
+        let is_theirs = [before, shown].contains(&Some(branch_id));
+        if own == Some(branch_id) && matches!(note, Note::Live(_) | Note::Ended) {
             self.has_voice = note == Note::Live(true);
         }
         match note {
-            Note::Live(_) => self.shown = Some(call),
+            Note::Live(_) => self.shown = Some(branch_id),
             Note::Moved(to) if own.is_none() || self.cover(to, at) => self.shown = Some(to),
             _ => {}
         }
@@ -109,36 +109,38 @@ impl<'a> Consents<'a> {
             Note::Live(true) if own != before => {
                 let case = self.case;
                 let has_first_seat =
-                    case.chain.get(call, 1).is_some_and(|it| it.seats.contains_key(&self.who));
+                    case.chain.get(branch_id, 1).is_some_and(|it| it.seats.contains_key(&self.who));
                 let is_closed = |it: &Consent| {
                     let has_asked =
                         matches!(it.ground.note, Note::Acted(Act::Ticket(_)) | Note::Moved(_));
-                    (is_entry(it.ground.note) || has_asked && has_first_seat && it.to != call)
-                        && closes(case, it.to, call)
+                    (is_entry(it.ground.note) || has_asked && has_first_seat && it.to != branch_id)
+                        && closes(case, it.to, branch_id)
                 };
-                self.spend(|it| it.given_in != call && !is_closed(it));
+                self.spend(|it| it.given_in != branch_id && !is_closed(it));
             }
             // A hang-up ends what the person has asked for. What the quorum has chosen stands.
             Note::Leaving if is_theirs => self.spend(|it| {
                 let is_vote = matches!(it.ground.note, Note::Scouts(_));
-                (it.given_in == call || is_entry(it.ground.note)) && !is_vote
+                (it.given_in == branch_id || is_entry(it.ground.note)) && !is_vote
             }),
             // The keys that a seat would need have gone.
-            Note::Forgot => self.spent.retain(|it| it.to != call),
+            Note::Forgot => self.spent.retain(|it| it.to != branch_id),
             _ => {}
         }
         let consent = match note {
-            Note::Restored(_) if before != Some(call) => Some((call, call)),
-            Note::Live(true) if own != before => Some((call, call)),
-            Note::Live(false) | Note::Incarnation(_) if own.is_none() => Some((call, call)),
+            Note::Restored(_) if before != Some(branch_id) => Some((branch_id, branch_id)),
+            Note::Live(true) if own != before => Some((branch_id, branch_id)),
+            Note::Live(false) | Note::Incarnation(_) if own.is_none() => {
+                Some((branch_id, branch_id))
+            }
             Note::Moved(to) if self.shown == Some(to) => Some((to, to)),
-            Note::Acted(Act::Ticket(to) | Act::Regroup(to)) => Some((to, call)),
-            Note::Acted(Act::Open) => Some((call, call)),
-            Note::Offered(to) if self.may_open(at) => Some((to, call)),
-            Note::Scouts(to) if is_theirs => Some((to, call)),
+            Note::Acted(Act::Ticket(to) | Act::Regroup(to)) => Some((to, branch_id)),
+            Note::Acted(Act::Open) => Some((branch_id, branch_id)),
+            Note::Offered(to) if self.may_open(at) => Some((to, branch_id)),
+            Note::Scouts(to) if is_theirs => Some((to, branch_id)),
             // One who cannot talk in their own call follows an offer by an ordinary press.
             Note::Pressed if own.is_none() || !self.has_voice => {
-                shown.filter(|it| *it != call).map(|shown| (call, shown))
+                shown.filter(|it| *it != branch_id).map(|shown| (branch_id, shown))
             }
             _ => None,
         };
@@ -149,29 +151,31 @@ impl<'a> Consents<'a> {
         self.spent.extend(self.standing.extract_if(.., |it| is_spent(it)));
     }
 
-    fn seats(&self, consent: &Consent, call: CallId, at: Micros) -> bool {
+    fn seats(&self, consent: &Consent, branch_id: BranchId, at: Micros) -> bool {
         let Consent { to, given_in, ground } = consent;
         // The vote that it set out on may since have been withdrawn.
         let is_scouting = || {
             may_scout(self.case, self.who, ground)
                 || was_voted(self.case, self.notes, *given_in, *to, ground.at)
         };
-        self.leads(consent, call, at)
+        self.leads(consent, branch_id, at)
             || matches!(ground.note, Note::Scouts(_))
-                && closes(self.case, *to, call)
+                && closes(self.case, *to, branch_id)
                 && is_scouting()
     }
 
-    /// Whether `consent` is to `call`: by name, through closings, or as the call that its person opens.
-    fn leads(&self, consent: &Consent, call: CallId, at: Micros) -> bool {
+    /// Whether `consent` is to `branch_id`: by name, through closings, or as the call that its person opens.
+    fn leads(&self, consent: &Consent, branch_id: BranchId, at: Micros) -> bool {
         let Self { case, who, .. } = *self;
-        let is_named = closes(case, consent.to, call);
+        let is_named = closes(case, consent.to, branch_id);
         let is_founded = || {
-            case.chain.get(call, 1).is_some_and(|first| first.by == who)
-                && !case.chain.follows_closing(call)
+            case.chain.get(branch_id, 1).is_some_and(|first| first.by == who)
+                && !case.chain.follows_closing(branch_id)
         };
         match consent.ground.note {
-            Note::Scouts(_) => is_named && was_voted(case, self.notes, consent.given_in, call, at),
+            Note::Scouts(_) => {
+                is_named && was_voted(case, self.notes, consent.given_in, branch_id, at)
+            }
             Note::Acted(Act::Regroup(_)) => {
                 is_named || is_founded() && self.is_open_ended(consent, at)
             }
@@ -190,9 +194,10 @@ impl<'a> Consents<'a> {
 }
 
 /// Whether `to` is `from`, or follows from it by closings alone.
-fn closes(case: &Case, from: CallId, to: CallId) -> bool {
-    let closed = |call: &CallId| {
-        let first = case.chain.get(*call, 1).filter(|_| case.chain.follows_closing(*call))?;
+fn closes(case: &Case, from: BranchId, to: BranchId) -> bool {
+    let closed = |branch_id: &BranchId| {
+        let first =
+            case.chain.get(*branch_id, 1).filter(|_| case.chain.follows_closing(*branch_id))?;
         Some(first.view.charter.ancestors.first()?.0)
     };
     std::iter::successors(Some(to), closed).any(|it| it == from)
@@ -202,7 +207,7 @@ fn closes(case: &Case, from: CallId, to: CallId) -> bool {
 #[derive(Default)]
 struct Holdings {
     held: Vec<Noted>,
-    moved: BTreeSet<CallId>,
+    moved: BTreeSet<BranchId>,
 }
 
 /// The note with which each call that the life holds last became its own, in that order.
@@ -219,25 +224,25 @@ impl Holdings {
         // Of two records that a restart finds, it shows one, and has moved on from the other.
         if matches!(noted.note, Note::Live(_) | Note::Moved(_))
             && held.iter().all(is_restored)
-            && held.iter().any(|it| it.call == noted.call)
+            && held.iter().any(|it| it.branch_id == noted.branch_id)
         {
-            moved.extend(held.iter().map(|it| it.call));
-            moved.remove(&noted.call);
-            held.sort_by_key(|it| it.call == noted.call);
+            moved.extend(held.iter().map(|it| it.branch_id));
+            moved.remove(&noted.branch_id);
+            held.sort_by_key(|it| it.branch_id == noted.branch_id);
         }
-        let is_own = held.last().is_some_and(|own| own.call == noted.call);
+        let is_own = held.last().is_some_and(|own| own.branch_id == noted.branch_id);
         match noted.note {
             Note::Restored(_) if is_found_beside(held.last(), notes, noted) => {
                 held.insert(0, *noted);
             }
             note if is_entry(note) && !is_own => {
-                held.retain(|it| it.call != noted.call);
+                held.retain(|it| it.branch_id != noted.branch_id);
                 held.push(*noted);
-                moved.remove(&noted.call);
+                moved.remove(&noted.branch_id);
             }
-            Note::Moved(_) => _ = moved.insert(noted.call),
-            Note::Leaving | Note::Ended if !moved.contains(&noted.call) => {
-                held.retain(|it| it.call != noted.call && !moved.contains(&it.call));
+            Note::Moved(_) => _ = moved.insert(noted.branch_id),
+            Note::Leaving | Note::Ended if !moved.contains(&noted.branch_id) => {
+                held.retain(|it| it.branch_id != noted.branch_id && !moved.contains(&it.branch_id));
                 // A hang-up also ends any second record that a restart had found.
                 if is_own && noted.note == Note::Leaving {
                     held.retain(|it| !is_restored(it));
@@ -252,7 +257,8 @@ impl Holdings {
 /// as left from the first, unlike one that they hang up as the device starts.
 fn is_found_hung_up(notes: &[Noted], noted: &Noted) -> bool {
     let at_once = notes[notes.partition_point(|it| it.at < noted.at)..].iter();
-    let mut its = at_once.take_while(|it| it.at == noted.at).filter(|it| it.call == noted.call);
+    let mut its =
+        at_once.take_while(|it| it.at == noted.at).filter(|it| it.branch_id == noted.branch_id);
     its.any(|it| matches!(it.note, Note::Restored(_)))
         && its.any(|it| matches!(it.note, Note::Live(_)))
         && its.next().is_some_and(|it| it.note == Note::Leaving)
@@ -263,26 +269,27 @@ fn is_found_hung_up(notes: &[Noted], noted: &Noted) -> bool {
 fn is_leftover(case: &Case, who: CastIndex, found: &Noted) -> bool {
     let (witness, notes) = (&case.cast[who], &case.cast[who].notes);
     let shows = |it: &Noted| {
-        (it.life, it.call, it.at) == (found.life, found.call, found.at)
+        (it.life, it.branch_id, it.at) == (found.life, found.branch_id, found.at)
             && matches!(it.note, Note::Live(_))
     };
     let was_held = || {
         let until = case.script.snapshot_behind(witness.peer, found.life).unwrap_or(found.at);
         let next_life = found.life.min(witness.part.life_at(until) + 1);
         let last_life = notes.iter().filter(|it| it.life + 1 == next_life && it.at <= until);
-        let heeded = last_life.filter(|it| it.call != found.call || !is_leftover(case, who, it));
-        held(&Vec::from_iter(heeded.copied())).iter().any(|it| it.call == found.call)
+        let heeded =
+            last_life.filter(|it| it.branch_id != found.branch_id || !is_leftover(case, who, it));
+        held(&Vec::from_iter(heeded.copied())).iter().any(|it| it.branch_id == found.branch_id)
     };
     matches!(found.note, Note::Restored(_)) && !notes.iter().any(shows) && !was_held()
 }
 
 /// Whether the restart that `found` this record shows `own` in its place.
 fn is_found_beside(own: Option<&Noted>, notes: &[Noted], found: &Noted) -> bool {
-    let shows = |call| {
+    let shows = |branch_id| {
         let mut at_once = notes.iter().take_while(|it| it.at <= found.at);
-        at_once.any(|it| it.call == call && matches!(it.note, Note::Live(_)))
+        at_once.any(|it| it.branch_id == branch_id && matches!(it.note, Note::Live(_)))
     };
-    own.is_some_and(|own| shows(own.call)) && !shows(found.call)
+    own.is_some_and(|own| shows(own.branch_id)) && !shows(found.branch_id)
 }
 
 fn is_entry(note: Note) -> bool {

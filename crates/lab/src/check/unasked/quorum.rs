@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use crate::check::witness::{CastIndex, Noted};
 use crate::check::{Case, Micros, SECOND};
@@ -15,22 +15,24 @@ const NOTICED: Micros = 2 * SECOND;
 pub fn was_voted<'a>(
     case: &Case,
     notes: impl IntoIterator<Item = &'a Noted>,
-    from: CallId,
-    to: CallId,
+    from: BranchId,
+    to: BranchId,
     at: Micros,
 ) -> bool {
     let chain = case.chain;
-    let own = notes.into_iter().filter(|it| it.call == from && it.at <= at);
+    let own = notes.into_iter().filter(|it| it.branch_id == from && it.at <= at);
     let newest = own.filter_map(|it| Some(it.note.committed()?.number)).max();
     let heading = newest.and_then(|number| chain.get(from, number)?.view.course.heading);
     let (mut reached, mut known) = (BTreeSet::from_iter(heading.map(|it| it.to)), 0);
     while reached.len() > std::mem::replace(&mut known, reached.len()) {
         for commit in chain.commits.iter().take_while(|it| it.at <= at) {
             let parent = commit.view.charter.ancestors.first().map(|(parent, _)| parent);
-            if parent.is_some_and(|it| reached.contains(it)) && chain.follows_closing(commit.call) {
-                reached.insert(commit.call);
+            if parent.is_some_and(|it| reached.contains(it))
+                && chain.follows_closing(commit.branch_id)
+            {
+                reached.insert(commit.branch_id);
             }
-            let onward = commit.view.course.heading.filter(|_| reached.contains(&commit.call));
+            let onward = commit.view.course.heading.filter(|_| reached.contains(&commit.branch_id));
             reached.extend(onward.map(|it| it.to));
         }
     }
@@ -39,11 +41,15 @@ pub fn was_voted<'a>(
 
 /// Whether `who` had lately reached a majority of its branch when it `set_out` to try a relative.
 pub fn may_scout(case: &Case, who: CastIndex, set_out: &Noted) -> bool {
-    let Noted { at, call, life, .. } = *set_out;
-    let known =
-        case.cast[who].notes_until(at).iter().filter(|it| (it.call, it.life) == (call, life));
+    let Noted { at, branch_id, life, .. } = *set_out;
+    let known = case.cast[who]
+        .notes_until(at)
+        .iter()
+        .filter(|it| (it.branch_id, it.life) == (branch_id, life));
     let newest = known.filter_map(|it| Some(it.note.committed()?.number)).max();
-    let Some(view) = newest.and_then(|number| case.chain.get(call, number)) else { return false };
+    let Some(view) = newest.and_then(|number| case.chain.get(branch_id, number)) else {
+        return false;
+    };
     let members = || view.seats.keys().copied();
     let is_reached = |member: &CastIndex| {
         let reaches = |it: &_| members().any(|via| reach(it, who, via) && reach(it, via, *member));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, Incarnation};
+use muster_node::{BranchId, Incarnation};
 
 use super::{Fault, PeerState, Period};
 use crate::check::certificate::{Standing, VoteCount};
@@ -44,10 +44,10 @@ enum Turn<'a> {
     Split(&'a [Option<u16>], bool),
     Commit(&'a Commit),
     /// The peer has no more part in the call with this id, though a view may seat it.
-    Gone(CastIndex, CallId),
-    Back(CastIndex, CallId),
+    Gone(CastIndex, BranchId),
+    Back(CastIndex, BranchId),
     /// The peer forgets the call with this id.
-    Ended(CastIndex, CallId),
+    Ended(CastIndex, BranchId),
     /// The peer becomes doubtful, or ceases to be.
     Doubtful(CastIndex, bool),
     /// A peer goes on under another id, or saves a vote to bar a member.
@@ -60,12 +60,12 @@ struct Builder<'a> {
     now: Period,
     /// The time that is being assessed.
     at: Micros,
-    last: BTreeMap<CallId, &'a Commit>,
-    gone: BTreeSet<(CastIndex, CallId)>,
+    last: BTreeMap<BranchId, &'a Commit>,
+    gone: BTreeSet<(CastIndex, BranchId)>,
     /// When each peer last forgot each call id.
-    ended: BTreeMap<(CastIndex, CallId), Micros>,
+    ended: BTreeMap<(CastIndex, BranchId), Micros>,
     /// The call ids that a closing has ended.
-    closed: BTreeSet<CallId>,
+    closed: BTreeSet<BranchId>,
 }
 
 impl<'a> Builder<'a> {
@@ -78,20 +78,20 @@ impl<'a> Builder<'a> {
                 peers.for_each(|(state, witness)| state.zone = zones[witness.peer]);
             }
             Turn::Commit(commit) => {
-                self.last.insert(commit.call, commit);
-                if commit.id.number == 1 && self.chain.follows_closing(commit.call) {
+                self.last.insert(commit.branch_id, commit);
+                if commit.id.number == 1 && self.chain.follows_closing(commit.branch_id) {
                     self.closed.extend(commit.view.charter.ancestors.first().map(|it| it.0));
                 }
                 let is_new = |who: &CastIndex| {
                     commit.seats.get(who).is_some_and(|seat| seat.since == commit.id.number)
                 };
-                self.gone.retain(|(who, call)| *call != commit.call || !is_new(who));
+                self.gone.retain(|(who, branch_id)| *branch_id != commit.branch_id || !is_new(who));
             }
-            Turn::Ended(who, call) => _ = self.ended.insert((who, call), at),
+            Turn::Ended(who, branch_id) => _ = self.ended.insert((who, branch_id), at),
             Turn::Doubtful(who, doubtful) => self.now.peers[who].doubtful = doubtful,
             Turn::Reassess => {}
-            Turn::Gone(who, call) => _ = self.gone.insert((who, call)),
-            Turn::Back(who, call) => _ = self.gone.remove(&(who, call)),
+            Turn::Gone(who, branch_id) => _ = self.gone.insert((who, branch_id)),
+            Turn::Back(who, branch_id) => _ = self.gone.remove(&(who, branch_id)),
         }
     }
 
@@ -166,7 +166,9 @@ impl<'a> Builder<'a> {
         self.now.bridged = bridged && !views.iter().any(parted);
         for (last, members) in &views {
             if self.has_bridge(last, members) {
-                members.iter().for_each(|&who| self.now.peers[who].bridged_in = Some(last.call));
+                members
+                    .iter()
+                    .for_each(|&who| self.now.peers[who].bridged_in = Some(last.branch_id));
             }
         }
         self.now.open = views.iter().any(|(_, members)| !members.is_empty());
@@ -231,14 +233,15 @@ impl<'a> Builder<'a> {
         }
 
         // Those who have not learned of a view must decide it again, with the quorum before it.
-        let known = |&who: &CastIndex| newest_known(&self.cast[who], last.call, at);
+        let known = |&who: &CastIndex| newest_known(&self.cast[who], last.branch_id, at);
         let known = match near.iter().any(|who| known(who) >= last.id.number) {
             true => last.id.number,
             false => near.iter().map(known).max().unwrap_or(0).max(1),
         };
-        let pieced = known < last.id.number && self.could_certify(at, last.call, known + 1, near);
+        let pieced =
+            known < last.id.number && self.could_certify(at, last.branch_id, known + 1, near);
         let known = known + u32::from(pieced);
-        let mut views = (known..=last.id.number).filter_map(|n| self.chain.get(last.call, n));
+        let mut views = (known..=last.id.number).filter_map(|n| self.chain.get(last.branch_id, n));
         let healthy = views.all(|view| self.has_quorum(at, view, near));
         self.now.healthy |= healthy;
         for &who in near {
@@ -249,7 +252,7 @@ impl<'a> Builder<'a> {
             state.served |= healthy && room && !state.full;
         }
         if healthy {
-            self.now.quorums.push((last.call, near.to_vec()));
+            self.now.quorums.push((last.branch_id, near.to_vec()));
             last.seats.keys().for_each(|&who| self.now.peers[who].seated = true);
             for (who, standing) in self.voters(last, near).collect::<Vec<_>>() {
                 self.now.peers[who].vote = Some(standing);
@@ -257,7 +260,9 @@ impl<'a> Builder<'a> {
             for &who in group {
                 // A leaver may still have a seat in a relative of the call that it has gone on in.
                 let (home, went_on_in) = (&mut self.now.peers[who].home, self.cast[who].home(at));
-                *home = home.filter(|call| Some(*call) == went_on_in).or(Some(last.call));
+                *home = home
+                    .filter(|branch_id| Some(*branch_id) == went_on_in)
+                    .or(Some(last.branch_id));
             }
         }
         let learns = |&who: &CastIndex| {
@@ -269,12 +274,18 @@ impl<'a> Builder<'a> {
     }
 
     /// Whether the votes that `near` still have on disk would make that view's certificate.
-    fn could_certify(&self, at: Micros, call: CallId, number: u32, near: &[CastIndex]) -> bool {
-        let Some(view) = self.chain.get(call, number) else { return false };
+    fn could_certify(
+        &self,
+        at: Micros,
+        branch_id: BranchId,
+        number: u32,
+        near: &[CastIndex],
+    ) -> bool {
+        let Some(view) = self.chain.get(branch_id, number) else { return false };
         let kept = |who: CastIndex, voted: Micros| {
             let mut restarts = self.cast[who].part.restarts.iter();
             near.binary_search(&who).is_ok()
-                && self.ended.get(&(who, call)).is_none_or(|ended| *ended < voted)
+                && self.ended.get(&(who, branch_id)).is_none_or(|ended| *ended < voted)
                 && !restarts.any(|(born, disk)| (voted..=at).contains(born) && !disk.is_whole())
         };
         self.chain.before(view).is_some_and(|before| voted_at(self.cast, before, view, kept) <= at)
@@ -282,24 +293,24 @@ impl<'a> Builder<'a> {
 
     /// Those whom `view` seats, less those who went on in a successor or ended the call.
     fn members(&self, view: &Commit) -> Vec<CastIndex> {
-        let gone = |who: CastIndex| self.gone.contains(&(who, view.call));
+        let gone = |who: CastIndex| self.gone.contains(&(who, view.branch_id));
         view.seats.keys().copied().filter(|&who| !gone(who)).collect()
     }
 
     /// `None` if it has no vote to give.
     fn standing(&self, view: &Commit, who: CastIndex) -> Option<Standing> {
         let (seat, life) = (view.seats[&who], self.now.peers[who].life as usize);
-        let ended = self.ended.get(&(who, view.call));
+        let ended = self.ended.get(&(who, view.branch_id));
         // A leaver owes its vote until the next view is safe, or the call has closed. One that never
         // learned of its seat owes none.
-        let is_over = self.last[&view.call].id != view.id || self.closed.contains(&view.call);
+        let is_over =
+            self.last[&view.branch_id].id != view.id || self.closed.contains(&view.branch_id);
         let released = is_over && ended.is_some_and(|at| *at > view.at);
-        let given = self.chain.get(view.call, seat.since).map_or(0, |given| given.at);
+        let given = self.chain.get(view.branch_id, seat.since).map_or(0, |given| given.at);
         // One that knew of its seat may give up its record only to go on in a relative.
-        let moved = self.cast[who]
-            .moves
-            .iter()
-            .any(|(at, call)| *call != view.call && (given..=*ended.unwrap_or(&0)).contains(at));
+        let moved = self.cast[who].moves.iter().any(|(at, branch_id)| {
+            *branch_id != view.branch_id && (given..=*ended.unwrap_or(&0)).contains(at)
+        });
         let returned = self.now.peers[who].wanted && moved;
         let restarted_unaware = || life > seat.life && has_had_no_seat(&self.cast[who], view);
         // The last member to hang up has ended the call, whoever leads it back there.
@@ -310,11 +321,12 @@ impl<'a> Builder<'a> {
             if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
         // A restart took all that it knew of the call, and its person has no wish to be told.
         let notes = self.cast[who].notes_until(self.at).iter().rev();
-        let mut notes = notes.take_while(|it| it.life == life).filter(|it| it.call == view.call);
+        let mut notes =
+            notes.take_while(|it| it.life == life).filter(|it| it.branch_id == view.branch_id);
         let knows = notes.clone().next().is_some();
         // A lone member that has restarted and hung up just ends the call. So has one whose disk said that it was.
         let last_known = notes.find_map(|noted| noted.note.committed()).filter(|_| ended.is_some());
-        let last_known = last_known.and_then(|id| self.chain.get(view.call, id.number));
+        let last_known = last_known.and_then(|id| self.chain.get(view.branch_id, id.number));
         let alone = last_known.into_iter().chain([view]).any(|it| it.view.seats.len() == 1);
         let absent = life > seat.life && !self.now.peers[who].wanted && (alone || !knows);
         (!released && !absent).then_some(standing)
@@ -354,10 +366,11 @@ impl<'a> Builder<'a> {
         last.into_values().filter(kept).all(|ListVote { at: voted, list, .. }| {
             let (mut count, mut unheard) = (VoteCount::default(), false);
             for &(who, listed) in list {
-                let ended = self.ended.get(&(who, view.call)).is_some_and(|ended| ended > voted);
+                let ended =
+                    self.ended.get(&(who, view.branch_id)).is_some_and(|ended| ended > voted);
                 // A request can outlive its sender, who then cannot tell that it never took the seat.
                 let life = self.now.peers[who].life as usize;
-                let ended = ended || is_another(&self.cast[who], view.call, life, listed);
+                let ended = ended || is_another(&self.cast[who], view.branch_id, life, listed);
                 let missing = near.binary_search(&who).is_err() || !self.now.peers[who].wanted;
                 unheard |= missing && !view.seats.contains_key(&who);
                 let standing = match view.seats.contains_key(&who) {
@@ -447,7 +460,7 @@ fn standing(witness: &Witness, view: &Commit, who: CastIndex, life: usize) -> St
         // An old disk from before the seat makes a stranger.
         let since = if disk == DiskState::Old { view.seats[&who].since } else { 0 };
         let restored = notes.any(|noted| {
-            noted.call == view.call
+            noted.branch_id == view.branch_id
                 && matches!(noted.note, Note::Restored(id) if id.number >= since)
         });
         matches!(disk, DiskState::Empty | DiskState::Copied)
@@ -474,9 +487,10 @@ fn may_be_a_stranger(witness: &Witness, then: Micros) -> bool {
     })
 }
 
-/// Whether that `life` of the peer has named its incarnations in `call`, and `listed` is none of them.
-fn is_another(witness: &Witness, call: CallId, life: usize, listed: Incarnation) -> bool {
-    let notes = witness.notes.iter().filter(|noted| (noted.life, noted.call) == (life, call));
+/// Whether that `life` of the peer has named its incarnations in `branch_id`, and `listed` is none of them.
+fn is_another(witness: &Witness, branch_id: BranchId, life: usize, listed: Incarnation) -> bool {
+    let notes =
+        witness.notes.iter().filter(|noted| (noted.life, noted.branch_id) == (life, branch_id));
     let mut named = notes.filter(|noted| matches!(noted.note, Note::Incarnation(_))).peekable();
     named.peek().is_some() && named.all(|noted| noted.note != Note::Incarnation(listed))
 }
@@ -487,7 +501,7 @@ fn has_had_no_seat(witness: &Witness, view: &Commit) -> bool {
     let emptied = restarts.rfind(|(at, disk)| *at <= view.at && *disk == DiskState::Empty);
     let notes = witness.notes_from(emptied.map_or(0, |(at, _)| *at)).iter();
     let mut notes = notes.take_while(|noted| noted.at <= view.at);
-    !notes.any(|noted| noted.call == view.call && matches!(noted.note, Note::Saved(_)))
+    !notes.any(|noted| noted.branch_id == view.branch_id && matches!(noted.note, Note::Saved(_)))
 }
 
 /// When the step was applied that got the peer barred. An expulsion that fails takes nobody away.
@@ -498,15 +512,15 @@ pub fn expelled_at(cast: &Cast, chain: &Commits, who: CastIndex) -> Micros {
     step.map_or(barred, |(at, _)| *at)
 }
 
-/// The newest view of `call` that the life running at `time` knows to be committed, or 0.
-fn newest_known(witness: &Witness, call: CallId, time: Micros) -> u32 {
+/// The newest view of `branch_id` that the life running at `time` knows to be committed, or 0.
+fn newest_known(witness: &Witness, branch_id: BranchId, time: Micros) -> u32 {
     let life = witness.part.life_at(time);
-    let notes =
-        witness.notes_until(time).iter().rev().take_while(|noted| {
-            noted.life == life && (noted.call, noted.note) != (call, Note::Ended)
-        });
+    let notes = witness.notes_until(time).iter().rev().take_while(|noted| {
+        noted.life == life && (noted.branch_id, noted.note) != (branch_id, Note::Ended)
+    });
     let learned = |note: Note| note.committed().filter(|_| !matches!(note, Note::Saved(_)));
-    let mut ids = notes.filter(|noted| noted.call == call).filter_map(|noted| learned(noted.note));
+    let mut ids =
+        notes.filter(|noted| noted.branch_id == branch_id).filter_map(|noted| learned(noted.note));
     ids.next().map_or(0, |id| id.number)
 }
 
@@ -514,8 +528,8 @@ fn newest_known(witness: &Witness, call: CallId, time: Micros) -> u32 {
 fn holds_successor(witness: &Witness, chain: &Commits, restored: &Noted) -> bool {
     let same_life = witness.notes.iter().filter(|noted| noted.life == restored.life);
     let held = same_life.filter(|noted| matches!(noted.note, Note::Restored(_)));
-    let mut firsts = held.filter_map(|noted| chain.get(noted.call, 1));
-    firsts.any(|first| first.view.charter.ancestors.iter().any(|(id, _)| *id == restored.call))
+    let mut firsts = held.filter_map(|noted| chain.get(noted.branch_id, 1));
+    firsts.any(|first| first.view.charter.ancestors.iter().any(|(id, _)| *id == restored.branch_id))
 }
 
 fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Commits) -> Vec<(Micros, Turn<'a>)> {
@@ -535,26 +549,28 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Commits) -> Vec<(Mic
         let mut left = Vec::new();
         for noted in &witness.notes {
             let alone = || {
-                chain.last(noted.call, noted.at).is_some_and(|last| last.seats.keys().eq([&who]))
+                chain
+                    .last(noted.branch_id, noted.at)
+                    .is_some_and(|last| last.seats.keys().eq([&who]))
             };
             let (gone, back) = match noted.note {
                 Note::Moved(successor) => (true, Some(successor)),
 
                 Note::Ended | Note::Forgot => {
-                    turns.push((noted.at, Turn::Ended(who, noted.call)));
+                    turns.push((noted.at, Turn::Ended(who, noted.branch_id)));
                     (alone(), None)
                 }
                 // A crash can leave behind the record of a call of one, beside its successor's.
                 Note::Restored(_) if alone() && holds_successor(witness, chain, noted) => continue,
-                Note::Restored(_) => (false, Some(noted.call)),
+                Note::Restored(_) => (false, Some(noted.branch_id)),
                 _ => continue,
             };
             if gone {
-                left.push(noted.call);
-                turns.push((noted.at, Turn::Gone(who, noted.call)));
+                left.push(noted.branch_id);
+                turns.push((noted.at, Turn::Gone(who, noted.branch_id)));
             }
-            let back = back.filter(|call| left.contains(call));
-            turns.extend(back.map(|call| (noted.at, Turn::Back(who, call))));
+            let back = back.filter(|branch_id| left.contains(branch_id));
+            turns.extend(back.map(|branch_id| (noted.at, Turn::Back(who, branch_id))));
         }
     }
     turns.sort_by_key(|(at, _)| *at);

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_node::{CallId, Frame, Peer, Refusal, Ticket, Time};
+use muster_node::{BranchId, Frame, Peer, Refusal, Ticket, Time};
 
 use super::Incident;
 use super::listening::parse;
@@ -56,8 +56,8 @@ impl Incident {
     /// Has `founder` start a call, and gives its ticket.
     pub fn start(&mut self, founder: PeerIndex, ask: bool) -> Ticket {
         self.operate(founder, |peer, now| {
-            let call = peer.start_call(now, "call".parse().unwrap(), ask);
-            peer.invite(now, call).unwrap()
+            let branch_id = peer.start_call(now, "call".parse().unwrap(), ask);
+            peer.invite(now, branch_id).unwrap()
         })
     }
 
@@ -77,7 +77,7 @@ impl Incident {
 
     /// A ticket from `member`.
     pub fn invite(&mut self, member: PeerIndex) -> Ticket {
-        self.command(member, |peer, now, call| peer.invite(now, call)).unwrap()
+        self.command(member, |peer, now, branch_id| peer.invite(now, branch_id)).unwrap()
     }
 
     /// Has these peers ask to join, once.
@@ -94,7 +94,8 @@ impl Incident {
         for voter in parse(peers).iter() {
             let polls = self.status(voter).expect("a voter is in the call").polls;
             assert_eq!(polls.len(), 1, "peer {voter} is asked {polls:?}");
-            self.command(voter, |peer, now, call| peer.vote(now, call, polls[0].id, yes)).unwrap();
+            self.command(voter, |peer, now, branch_id| peer.vote(now, branch_id, polls[0].id, yes))
+                .unwrap();
         }
         self
     }
@@ -102,8 +103,8 @@ impl Incident {
     /// Has these peers press the button afresh. Otherwise their microphones are simply open.
     pub fn press(&mut self, peers: &str) -> &mut Self {
         for person in parse(peers).iter() {
-            for call in self.calls(person) {
-                self.operate(person, |peer, now| peer.press(now, call, now));
+            for branch_id in self.branch_ids(person) {
+                self.operate(person, |peer, now| peer.press(now, branch_id, now));
             }
         }
         self
@@ -138,20 +139,20 @@ impl Incident {
     /// told within 3 s. Then the member's one Regroup, and a press, must have them talking.
     #[track_caller]
     pub fn takes_one_regroup(&mut self, member: PeerIndex, stranger: PeerIndex) -> &mut Self {
-        let (both, call) = (format!("{member},{stranger}"), self.calls(member));
+        let (both, branch_id) = (format!("{member},{stranger}"), self.branch_ids(member));
         self.within(3_000, |it| it.is_told(member) && it.is_told(stranger));
         assert!(self.advance(5_000).are_apart(&member.to_string(), &stranger.to_string()));
-        assert_eq!((self.calls(member), self.view_number(stranger)), (call, 0));
+        assert_eq!((self.branch_ids(member), self.view_number(stranger)), (branch_id, 0));
         self.command(member, Peer::regroup).unwrap();
         self.within(2_000, |it| it.advance(200).press(&stranger.to_string()).all_hear(&both));
         self
     }
 
     /// The calls that `peer` is in, oldest first.
-    pub fn calls(&mut self, peer: PeerIndex) -> Vec<CallId> {
+    pub fn branch_ids(&mut self, peer: PeerIndex) -> Vec<BranchId> {
         let now = self.sim.now;
         let statuses = self.sim.hosts[peer].peer().map(|peer| peer.status(now));
-        statuses.into_iter().flatten().map(|status| status.call).collect()
+        statuses.into_iter().flatten().map(|status| status.branch_id).collect()
     }
 
     pub(super) fn speak_by_hand_until(&mut self, end: Time) {
@@ -163,8 +164,9 @@ impl Incident {
                 let lived = due(sequence) - self.sim.hosts[speaker].started_at;
                 let count = (lived.as_micros() / FRAME.as_micros()) as u32;
                 let frame = Frame { sequence: count, payload: vec![0; 80] };
-                for call in self.calls(speaker) {
-                    self.operate(speaker, |peer, now| peer.speak(now, call, &frame, now)).unwrap();
+                for branch_id in self.branch_ids(speaker) {
+                    self.operate(speaker, |peer, now| peer.speak(now, branch_id, &frame, now))
+                        .unwrap();
                 }
             }
             self.next_frame = Some(sequence + 1);

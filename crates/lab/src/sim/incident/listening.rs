@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::CallId;
+use muster_node::BranchId;
 
 use super::Incident;
 use crate::orders::{Chore, Order};
@@ -29,18 +29,19 @@ impl Incident {
     }
 
     /// The calls under whose keys it has done so.
-    pub fn speaks_in(&mut self, peer: PeerIndex) -> Vec<CallId> {
+    pub fn speaks_in(&mut self, peer: PeerIndex) -> Vec<BranchId> {
         let now = self.sim.now;
         let calls = self.witness().spoke.get(&peer).into_iter().flatten();
-        calls.filter(|(_, spoke)| now - **spoke < LATELY).map(|(call, _)| *call).collect()
+        calls.filter(|(_, spoke)| now - **spoke < LATELY).map(|(branch_id, _)| *branch_id).collect()
     }
 
     /// Those of them in which it has used a view's own key, which every member has.
-    pub fn speaks_under_view_keys(&mut self, peer: PeerIndex) -> Vec<CallId> {
-        let (now, mut calls) = (self.sim.now, self.speaks_in(peer));
+    pub fn speaks_under_view_keys(&mut self, peer: PeerIndex) -> Vec<BranchId> {
+        let (now, mut branch_ids) = (self.sim.now, self.speaks_in(peer));
         let used = &self.witness().used_view_key;
-        calls.retain(|call| used.get(&(peer, *call)).is_some_and(|at| now - *at < LATELY));
-        calls
+        branch_ids
+            .retain(|branch_id| used.get(&(peer, *branch_id)).is_some_and(|at| now - *at < LATELY));
+        branch_ids
     }
 
     /// The numbers of the views under whose keys, or drawn ones, it has done so.

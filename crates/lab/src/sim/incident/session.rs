@@ -25,7 +25,7 @@ impl Incident {
     /// What `peer`'s screens say of who hears it.
     #[track_caller]
     pub fn hearing(&mut self, peer: PeerIndex) -> Hearing<DeviceId> {
-        let call = self.call_id(peer).expect("the peer is in the call").origin();
+        let call = self.branch_id(peer).expect("the peer is in the call").call_id();
         let hearing =
             self.sim.hosts[peer].with_session(self.sim.now, |it, cx| it.hearing_in(cx, call));
         hearing.expect("its screens show the call")

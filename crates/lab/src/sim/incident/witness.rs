@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_node::{Action, CallId, DeviceId, Digest, Event, Time, Trace, ViewNumber, Write};
+use muster_node::{Action, BranchId, DeviceId, Digest, Event, Time, Trace, ViewNumber, Write};
 
 use crate::record::PeerIndex;
 use crate::record::entry::Header;
@@ -19,9 +19,9 @@ pub(in crate::sim) struct Onlooker {
     /// Gaps are measured from here.
     pub(super) listening_since: Time,
     /// When each peer last sealed a frame in each call.
-    pub(super) spoke: BTreeMap<PeerIndex, BTreeMap<CallId, Time>>,
+    pub(super) spoke: BTreeMap<PeerIndex, BTreeMap<BranchId, Time>>,
     /// The same, under a key that it had not drawn.
-    pub(super) used_view_key: BTreeMap<(PeerIndex, CallId), Time>,
+    pub(super) used_view_key: BTreeMap<(PeerIndex, BranchId), Time>,
     /// When each peer last sealed a frame that named each view.
     pub(super) sealed_in: BTreeMap<PeerIndex, BTreeMap<ViewNumber, Time>>,
     /// The number of that frame.
@@ -32,8 +32,8 @@ pub(in crate::sim) struct Onlooker {
     pub(super) traces: Vec<(PeerIndex, Trace)>,
     pub(super) drops: Option<Filter>,
     pub(super) largest_record: usize,
-    records: BTreeMap<(PeerIndex, CallId), usize>,
-    views: BTreeMap<(CallId, ViewNumber), Digest>,
+    records: BTreeMap<(PeerIndex, BranchId), usize>,
+    views: BTreeMap<(BranchId, ViewNumber), Digest>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,25 +73,25 @@ impl Onlooker {
                 *hearing =
                     PairHearing { last: now, longest_gap, sequence: frame.sequence, bundles };
             }
-            Action::Sealed(call, sealed) => {
-                self.spoke.entry(peer).or_default().insert(*call, now);
+            Action::Sealed(branch_id, sealed) => {
+                self.spoke.entry(peer).or_default().insert(*branch_id, now);
                 if !Header::parse(&sealed.sframe).is_some_and(|it| is_drawn(it.key_id)) {
-                    self.used_view_key.insert((peer, *call), now);
+                    self.used_view_key.insert((peer, *branch_id), now);
                 }
                 self.sealed_in.entry(peer).or_default().insert(sealed.view, now);
                 self.sealed.insert(peer, sealed.sequence);
             }
             Action::Event(_, event) => self.events.push((peer, event.clone())),
-            Action::Trace(call, trace) => {
+            Action::Trace(branch_id, trace) => {
                 // The checker says this too, but not of calls that a test runs by hand.
                 if let Trace::Installed(view, _) = trace {
-                    let first = *self.views.entry((*call, view.number)).or_insert(view.hash());
+                    let first = *self.views.entry((*branch_id, view.number)).or_insert(view.hash());
                     assert_eq!(first, view.hash(), "peer {peer} has a second view {}", view.number);
                 }
                 self.traces.push((peer, trace.clone()));
             }
-            Action::Save(call, write) => {
-                let bytes = self.records.entry((peer, *call)).or_default();
+            Action::Save(branch_id, write) => {
+                let bytes = self.records.entry((peer, *branch_id)).or_default();
                 match write {
                     Write::Append(entry) => *bytes += entry.len(),
                     Write::Replace(entry) => *bytes = entry.len(),

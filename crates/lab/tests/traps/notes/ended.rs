@@ -61,7 +61,7 @@ fn a_cancel_reaches_a_holder_in_a_later_call() {
         let meet = |site: &mut Incident| {
             let ticket = site.start(0, false);
             site.join("1", &ticket).advance(2_000);
-            ticket.call()
+            ticket.branch_id()
         };
         let stands = |site: &mut Incident| {
             site.operate(1, |peer, _| peer.board().all().any(|it| it.stands()))

@@ -19,7 +19,7 @@ fn is_only_offered(mut call: Incident, reader: usize) {
     assert_eq!(named.len(), texts(&mut call, 3).len(), "its sender is not told");
     // The lab's person sends only the last again, and the checker sees no other.
     for &id in &named[..named.len() - 1] {
-        call.command(3, |peer, now, call| peer.send_text_again(now, call, id)).unwrap();
+        call.command(3, |peer, now, branch_id| peer.send_text_again(now, branch_id, id)).unwrap();
     }
     call.make("3", "resend").within(2_000, |call| texts(call, reader) == texts(call, 3));
     if named.len() == 1 {
@@ -407,7 +407,7 @@ fn a_text_from_a_dead_spot_misses_a_leaver_though_all_the_others_restart() {
     assert_eq!(held(&mut call, 3, |it| Some((it.count(), it.absent().count()))), [((3, 3), 1)]);
     call.make("3", "text").within(1_000, |call| texts(call, 4).len() == 1);
     let id = held(&mut call, 3, |it| Some(it.note.id()))[0];
-    call.command(3, |peer, now, call| peer.send_text_again(now, call, id)).unwrap();
+    call.command(3, |peer, now, branch_id| peer.send_text_again(now, branch_id, id)).unwrap();
     call.within(2_000, |call| texts(call, 4) == texts(call, 3));
 }
 

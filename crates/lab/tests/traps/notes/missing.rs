@@ -204,7 +204,8 @@ fn a_returner_knows_who_hung_up_before_a_closing_and_who_did_not() {
         (way == "kill").then(|| call.restart(&returner, "intact"));
         call.becomes_call_of(&format!("2-{last}"), 20_000).advance(3_000);
         let devices = [0, 1].map(|it| call.device(it));
-        let left = call.command(last, |peer, _, call| devices.map(|it| peer.has_left(call, &it)));
+        let left = call
+            .command(last, |peer, _, branch_id| devices.map(|it| peer.has_left(branch_id, &it)));
         assert_eq!(left, [true, false], "{way} among {members}");
     }
 }
@@ -222,8 +223,8 @@ fn woken_beside_a_new_call() -> (Incident, NoteId) {
     let id = site.operate(0, |peer, now| {
         let calls = peer.status(now);
         let is_new = |it: &&CallStatus| it.view.as_ref().is_some_and(|it| it.seats.len() == 2);
-        let call = calls.iter().find(is_new).expect("no scene").call;
-        peer.write_note(now, call, (Body::ALERT, 0), None).unwrap().id()
+        let branch_id = calls.iter().find(is_new).expect("no scene").branch_id;
+        peer.write_note(now, branch_id, (Body::ALERT, 0), None).unwrap().id()
     });
     site.make("2", "resume").advance(15_000);
     (site, id)
@@ -240,7 +241,8 @@ fn an_alert_reaches_a_sleeper_whose_channel_has_been_opened_afresh() {
 #[test]
 fn the_alert_of_such_a_sleeper_reaches_the_others() {
     let (mut site, _) = woken_beside_a_new_call();
-    let raise = |peer: &mut Peer, now, call| peer.write_note(now, call, (Body::ALERT, 0), None);
+    let raise =
+        |peer: &mut Peer, now, branch_id| peer.write_note(now, branch_id, (Body::ALERT, 0), None);
     let id = site.command(2, raise).unwrap().id();
     site.advance(15_000);
     muster_known::issue("Alerts miss a channel's old call", "the alert has not come", || {

@@ -14,7 +14,7 @@ fn restarted_beside_the_barred() -> Incident {
     site.join_channel("0-2", "MED", WithCompany).becomes_call_of("0-2", 5_000);
     let barred = site.device(2);
     for voter in [0, 1] {
-        site.command(voter, |peer, now, call| peer.expel(now, call, barred)).unwrap();
+        site.command(voter, |peer, now, branch_id| peer.expel(now, branch_id, barred)).unwrap();
     }
     [0, 1].into_iter().for_each(|it| site.advance(1_000).command(it, Peer::leave).unwrap());
     site.advance(5_000).join_channel("4", "MED", Alone).join_channel("2", "MED", WithCompany);

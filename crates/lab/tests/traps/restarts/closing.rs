@@ -16,21 +16,21 @@ fn was_offered_a_regroup(call: &mut Incident) -> bool {
 #[test]
 fn two_old_disks_that_were_once_the_whole_call_make_another_and_then_merge() {
     let mut call = Incident::with_members(2);
-    let id = call.calls(0);
+    let id = call.branch_ids(0);
     call.make("0,1", "snapshot").make("2-7", "join").becomes_call_of("0-7", 3_000);
     call.split(&["0,1", "2-7"]).restart("0,1", "old").becomes_call_of("0,1", 2_000);
-    assert_ne!(call.calls(0), id);
+    assert_ne!(call.branch_ids(0), id);
     call.advance(3_000).heal().becomes_call_of("0-7", 3_000);
-    assert_eq!(call.calls(0), id);
+    assert_eq!(call.branch_ids(0), id);
     call.finish();
 }
 
 #[test]
 fn nothing_closes_until_the_last_member_is_back() {
     let mut call = Incident::with_members(5);
-    let id = call.calls(0);
+    let id = call.branch_ids(0);
     call.make("0-4", "power_loss").restart("0-3", "intact").advance(10_000);
-    assert_eq!((call.calls(0), call.phase(0)), (id, Some(Phase::Returning)));
+    assert_eq!((call.branch_ids(0), call.phase(0)), (id, Some(Phase::Returning)));
     call.restart("4", "intact").becomes_call_of("0-4", 1_000);
     assert_eq!(call.finish().timed.merge_ms.count, 5);
 }
@@ -62,7 +62,7 @@ fn a_blackout_in_mid_join_closes_though_the_newcomer_never_comes_back() {
 fn where_that_newcomer_must_sign_the_rest_are_told_and_regroup() {
     let mut call = call_by_hand(4);
     let votes = |(_, trace): &(_, Trace)| matches!(trace, Trace::VoteSaved(..));
-    let (id, ticket) = (call.calls(0), call.advance(500).invite(0));
+    let (id, ticket) = (call.branch_ids(0), call.advance(500).invite(0));
     call.take_traces();
     call.join("4", &ticket).within(2_000, |call| call.take_traces().iter().any(votes));
     // Those who did not vote wait for a closing first.
@@ -70,7 +70,7 @@ fn where_that_newcomer_must_sign_the_rest_are_told_and_regroup() {
         .restart("0-3", "intact")
         .advance(1_000)
         .within(3_000, |call| (0..4).all(|it| call.is_told(it)));
-    assert!(call.advance(10_000).are_apart("0-3", "0-3") && call.calls(0) == id);
+    assert!(call.advance(10_000).are_apart("0-3", "0-3") && call.branch_ids(0) == id);
     call.talk_by_regrouping("0-3", 3_000);
 }
 
@@ -93,7 +93,7 @@ fn an_expulsion_that_a_blackout_cuts_short_holds_in_the_successor() {
         call.within(2_000, |call| call.take_traces().iter().any(votes));
         let rest = if subject == 0 { "1-3" } else { "0-2" };
         call.restart("0-3", "intact").becomes_call_of(rest, 3_000);
-        assert_eq!(call.advance(3_000).calls(subject), []);
+        assert_eq!(call.advance(3_000).branch_ids(subject), []);
         assert_eq!(call.status(1).unwrap().view.unwrap().barred.len(), 1);
         call.finish();
     }
@@ -126,9 +126,9 @@ fn a_dropped_member_follows_more_closings_than_a_view_has_ancestors() {
 #[test]
 fn a_signer_that_restarts_before_it_hears_the_end_follows_unasked() {
     let mut call = call_by_hand(3);
-    let id = call.calls(0);
-    call.restart("0-2", "intact").within(2_000, |call| call.calls(0) != id);
-    assert_eq!(call.calls(2), id);
+    let id = call.branch_ids(0);
+    call.restart("0-2", "intact").within(2_000, |call| call.branch_ids(0) != id);
+    assert_eq!(call.branch_ids(2), id);
     call.make("2", "kill").advance(500).take_events();
     call.restart("2", "intact").becomes_call_of("0-2", 2_000);
     assert!(!was_offered_a_regroup(&mut call));
@@ -142,7 +142,7 @@ fn a_member_whose_view_is_later_than_the_one_closed_is_not_drawn_in() {
     call.join("2", &ticket).becomes_call_of("0-2", 1_000);
     call.split(&["0,1", "2"]).restart("0,1", "old").becomes_call_of("0,1", 2_000);
     call.advance(5_000).heal().advance(5_000);
-    assert_eq!(call.calls(2), [ticket.call()]);
+    assert_eq!(call.branch_ids(2), [ticket.branch_id()]);
     assert!(was_offered_a_regroup(&mut call));
 }
 
@@ -151,7 +151,7 @@ fn a_leader_that_has_hung_up_signs_and_gets_no_seat() {
     let mut call = call_by_hand(3);
     call.make("1,2", "kill").command(0, |peer, now, id| peer.leave(now, id)).unwrap();
     call.advance(500).restart("1,2", "intact").becomes_call_of("1,2", 2_000);
-    assert_eq!((call.view_number(1), call.advance(500).calls(0)), (1, vec![]));
+    assert_eq!((call.view_number(1), call.advance(500).branch_ids(0)), (1, vec![]));
 }
 
 #[test]
@@ -166,8 +166,9 @@ fn a_ticket_outlasts_more_blackouts_than_a_call_has_ancestors() {
 #[test]
 fn a_signer_that_has_entered_the_successor_by_ticket_stays_when_the_roll_comes() {
     let mut rehearsal = call_by_hand(3);
-    let id = rehearsal.calls(0);
-    let closes_at = rehearsal.restart("0-2", "intact").within(2_000, |call| call.calls(0) != id);
+    let id = rehearsal.branch_ids(0);
+    let closes_at =
+        rehearsal.restart("0-2", "intact").within(2_000, |call| call.branch_ids(0) != id);
     for late in (0..1_000).step_by(100) {
         let mut call = call_by_hand(3);
         call.restart("0-2", "intact").advance(closes_at.as_millis() as u64 - 3);
@@ -176,7 +177,7 @@ fn a_signer_that_has_entered_the_successor_by_ticket_stays_when_the_roll_comes()
         let mut newest = 0;
         for (peer, trace) in call.join("2", &ticket).advance(5_000).take_traces() {
             if let (2, Trace::Installed(view, _)) = (peer, trace)
-                && view.call() == ticket.call()
+                && view.branch_id() == ticket.branch_id()
             {
                 assert!(view.number.0 >= std::mem::replace(&mut newest, view.number.0));
             }
@@ -193,15 +194,15 @@ fn a_signer_that_has_asked_for_a_seat_when_the_end_comes_does_not_displace_itsel
         call
     };
     let mut rehearsal = blacked_out();
-    let id = rehearsal.calls(0);
-    let closes_at = rehearsal.within(5_000, |call| call.calls(0) != id).as_millis() as u64;
+    let id = rehearsal.branch_ids(0);
+    let closes_at = rehearsal.within(5_000, |call| call.branch_ids(0) != id).as_millis() as u64;
     for late in (100..1_000).step_by(100) {
         let mut call = blacked_out();
         let ticket =
             call.advance(closes_at - 3).split(&["0,1", "2"]).advance(late).heal().invite(0);
         let events = call.join("2", &ticket).advance(5_000).take_events();
         assert!(!events.iter().any(|(_, event)| matches!(event, Event::Twin)), "{late} ms");
-        assert!(call.all_hear("0-2") && call.calls(2) == [ticket.call()], "{late} ms");
+        assert!(call.all_hear("0-2") && call.branch_ids(2) == [ticket.branch_id()], "{late} ms");
     }
 }
 

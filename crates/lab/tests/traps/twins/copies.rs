@@ -26,8 +26,8 @@ fn a_split_call_of_two_with_a_copied_home_on_each_side_goes_on_on_neither() {
     call.split(&["0,3", "1,2"]).copy_home(0, 2).copy_home(1, 3).advance(10_000);
     for member in 0..2 {
         assert_eq!(
-            (call.calls(member), call.phase(member)),
-            (vec![ticket.call()], Some(Phase::CutOff))
+            (call.branch_ids(member), call.phase(member)),
+            (vec![ticket.branch_id()], Some(Phase::CutOff))
         );
     }
 }
@@ -96,7 +96,7 @@ fn evening_with_twins(seed: u64) -> usize {
     for _ in 0..30 {
         let peer = dice.below(2 * members);
         let (name, twin) = (peer.to_string(), (peer + members) % (2 * members));
-        let id = call.calls(peer).first().copied();
+        let id = call.branch_ids(peer).first().copied();
         let issued = id.and_then(|id| call.operate(peer, |it, now| it.invite(now, id)).ok());
         ticket = issued.unwrap_or(ticket);
         match dice.below(12) {
@@ -122,10 +122,10 @@ fn evening_with_twins(seed: u64) -> usize {
     let (mut newest, mut went_on) = (BTreeMap::new(), BTreeSet::new());
     for (_, trace) in call.take_traces() {
         let Trace::Installed(view, _) = trace else { continue };
-        let number = newest.entry(view.call()).or_insert(view.number);
+        let number = newest.entry(view.branch_id()).or_insert(view.number);
         *number = view.number.max(*number);
         let parent = view.charter.ancestors.first().filter(|_| view.number.0 > 1);
-        went_on.extend(parent.map(|(parent, parting)| (*parent, parting.number, view.call())));
+        went_on.extend(parent.map(|(parent, parting)| (*parent, parting.number, view.branch_id())));
     }
     for (parent, closed, _) in &went_on {
         let successors = went_on.iter().filter(|it| it.0 == *parent).count();

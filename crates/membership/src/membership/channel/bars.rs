@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use muster_base::{CallId, DeviceId, Time};
+use muster_base::{BranchId, DeviceId, Time};
 use muster_consensus::{Act, MAX_BARRED};
 
 use super::Membership;
@@ -60,9 +60,9 @@ impl Membership {
     }
 
     /// What names this call and all its relatives: the oldest of them, or their channel's gate.
-    pub fn family(&self) -> CallId {
+    pub fn family(&self) -> BranchId {
         let root = self.view().and_then(|view| Some(view.charter.ancestors.last()?.0));
-        root.or(self.post.as_ref().map(|post| post.gate)).unwrap_or(self.call)
+        root.or(self.post.as_ref().map(|post| post.gate)).unwrap_or(self.branch_id)
     }
 
     /// The members whom the channel has barred and this call has not.

@@ -31,12 +31,12 @@ impl Membership {
         }
         let left = self.remembered(|it| &it.left).iter();
         let mut believed = left.chain(self.endorsed.get().map(|it| &it.view));
-        if let Some(&(call, number, print)) = believed.find(|it| it.0 == answer.call) {
+        if let Some(&(branch_id, number, print)) = believed.find(|it| it.0 == answer.branch_id) {
             let ticket = self.ticket_to(from, answer).proven_from(number, print);
-            self.post.iter_mut().for_each(|post| post.led_by_guests = Some(call));
+            self.post.iter_mut().for_each(|post| post.led_by_guests = Some(branch_id));
             self.outputs.push_back(Output::Lead(Lead::Redirect { ticket, verified: true }));
         } else {
-            net.knock(now, self.call, Door::Known(from), &Endorsement::request());
+            net.knock(now, self.branch_id, Door::Known(from), &Endorsement::request());
         }
     }
 
@@ -57,7 +57,7 @@ impl Membership {
         };
         if let Some(shown) = wire::decode(payload).filter(is_good) {
             self.endorsed.keep(shown);
-            net.knock(now, self.call, Door::Known(from), &Self::enquiry());
+            net.knock(now, self.branch_id, Door::Known(from), &Self::enquiry());
         }
     }
 
@@ -109,7 +109,7 @@ impl Membership {
     }
 
     pub(in crate::membership) fn handle_endorsement(&mut self, view: &View, given: Endorsement) {
-        let is_ours = given.view.0 == self.call && !self.shuts_out(&given.device);
+        let is_ours = given.view.0 == self.branch_id && !self.shuts_out(&given.device);
         let channel = view.charter.channel.as_ref().filter(|_| is_ours);
         if channel.is_some_and(|(organisation, channel)| given.is_for(*organisation, channel)) {
             self.endorsed.keep(given);
@@ -119,6 +119,6 @@ impl Membership {
     /// Whether we ask here on a guest's word, so that no answer without a pass may lead us on.
     pub(in crate::membership) fn is_led_by_guests(&self) -> bool {
         !self.disk.has_record()
-            && self.post.as_ref().is_some_and(|post| post.led_by_guests == Some(self.call))
+            && self.post.as_ref().is_some_and(|post| post.led_by_guests == Some(self.branch_id))
     }
 }

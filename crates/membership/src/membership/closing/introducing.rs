@@ -73,13 +73,13 @@ impl Membership {
                 self.introduce_pair(now, net, [from.0, other])
             }
             Introduction::Reaches(to) => {
-                let signature = self.who.identity.sign(PURPOSE, &(self.call, self.me.1));
+                let signature = self.who.identity.sign(PURPOSE, &(self.branch_id, self.me.1));
                 let greeting = Introduction::Greeting { to, life: self.me, signature };
                 self.send_close(now, net, &from.0, Close::Introduction(greeting));
             }
             Introduction::Greeting { to, life, signature } if to == self.me.0 => {
                 let is_fellow = life.0 != to && view.seat(&life.0).is_some();
-                if is_fellow && life.0.signed(PURPOSE, &(self.call, life.1), &signature) {
+                if is_fellow && life.0.signed(PURPOSE, &(self.branch_id, life.1), &signature) {
                     self.meet_behind(now, net, view, life, from.1);
                 }
             }

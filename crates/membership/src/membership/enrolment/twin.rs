@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use muster_base::{CallId, Time};
+use muster_base::{BranchId, Time};
 use muster_net::Net;
 
 use crate::message::{Addresses, Message};
@@ -21,21 +21,22 @@ pub(super) struct Twin {
     /// The view that gave this life its latest seat, unless a twin has since taken that.
     seated: Option<ViewNumber>,
     /// The views of other calls in which this peer had a seat, and had not signed it away.
-    seated_before: Vec<(CallId, ViewNumber)>,
+    seated_before: Vec<(BranchId, ViewNumber)>,
     met_at: Option<Time>,
 }
 
 impl Membership {
     /// Notes our seat in `parent`. If this call goes on from there with a first seat for us, that is a twin's.
     pub(in crate::membership) fn note_seat_in(&mut self, parent: &Self) {
-        let seated = parent.seated_view().map(|view| (parent.call, view.number));
+        let seated = parent.seated_view().map(|view| (parent.branch_id, view.number));
         self.enrolment.twin.seated_before.extend(seated);
     }
 
     /// Looks at who sits for our device in a view that has just been installed.
     pub(in crate::membership) fn watch_for_twin(&mut self, now: Time, view: &View) {
         let Some(seat) = view.seat(&self.me.0) else { return };
-        let parent = view.charter.ancestors.first().map(|(call, parting)| (*call, parting.number));
+        let parent =
+            view.charter.ancestors.first().map(|(branch_id, parting)| (*branch_id, parting.number));
         let twin = &mut self.enrolment.twin;
         let before = std::mem::take(&mut twin.seated_before);
         if seat.since.0 == 1 && parent.is_some_and(|it| before.contains(&it)) {

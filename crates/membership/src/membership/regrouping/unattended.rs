@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use muster_base::{CallId, Time};
+use muster_base::{BranchId, Time};
 use muster_consensus::{MAX_ANCESTORS, Request};
 use muster_net::Net;
 
@@ -17,13 +17,13 @@ impl Membership {
     /// Notes that the person has come here by regrouping from `old`.
     pub fn note_regroup(&mut self, old: &Self) {
         let heard = if old.has_voice() { old.number() } else { ViewNumber::default() };
-        self.note_regroups(&[(old.call, heard)]);
+        self.note_regroups(&[(old.branch_id, heard)]);
     }
 
-    pub(super) fn note_regroups(&mut self, regroups: &[(CallId, ViewNumber)]) {
+    pub(super) fn note_regroups(&mut self, regroups: &[(BranchId, ViewNumber)]) {
         let mut all = self.notes.regroups.clone();
-        all.retain(|(call, _)| regroups.iter().all(|(newer, _)| newer != call));
-        all.extend(regroups.iter().filter(|(call, _)| *call != self.call));
+        all.retain(|(branch_id, _)| regroups.iter().all(|(newer, _)| newer != branch_id));
+        all.extend(regroups.iter().filter(|(branch_id, _)| *branch_id != self.branch_id));
         all.drain(..all.len().saturating_sub(MAX_ANCESTORS));
         if all != self.notes.regroups {
             self.notes.regroups.clone_from(&all);
@@ -35,10 +35,10 @@ impl Membership {
     /// [`Answer::regrouped`] for a knock with `request`, which comes only to the gate of its own call.
     pub(in crate::membership) fn regrouped_from(
         &self,
-        gate: CallId,
+        gate: BranchId,
         request: &Request,
     ) -> Option<ViewNumber> {
-        let (_, heard) = self.notes.regroups.iter().find(|(call, _)| *call == gate)?;
+        let (_, heard) = self.notes.regroups.iter().find(|(branch_id, _)| *branch_id == gate)?;
         (!self.shuts_out(&request.claim.device)).then_some(*heard)
     }
 

@@ -104,7 +104,7 @@ fn give_up_channels(home: &Location, store: &mut Store<Folder>) -> io::Result<()
             && old.as_ref().is_none_or(|old| old.channels().contains(&channel))
             && !new.channels().contains(&channel)
         {
-            store.forget(record.call)?;
+            store.forget(record.branch_id)?;
         }
     }
     Ok(())

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId};
+use muster_base::{BranchId, DeviceId};
 use muster_membership::{Membership, View};
 
 use super::Role;
@@ -47,19 +47,21 @@ impl<'a> Line<'a> {
 
     /// The call in which the person gets what `speaker` says or writes, if at all. One whom we shut
     /// out is heard only while it has a seat in their own call, whose people have yet to put it out.
-    pub fn heard_in(&self, speaker: &DeviceId) -> Option<CallId> {
+    pub fn heard_in(&self, speaker: &DeviceId) -> Option<BranchId> {
         let Self { membership, role, awaits_bars } = *self;
         let seats = |view: &Arc<View>| view.seat(speaker).is_some();
-        let call = match role {
+        let branch_id = match role {
             _ if !membership.is_off_hook() => None,
-            Role::Own if membership.view().is_some_and(seats) => return Some(membership.call()),
-            Role::Own => Some(membership.call()),
+            Role::Own if membership.view().is_some_and(seats) => {
+                return Some(membership.branch_id());
+            }
+            Role::Own => Some(membership.branch_id()),
             Role::Left { successor, .. } => Some(*successor),
             Role::Tried(Some(own)) if !awaits_bars && (seats(own) || own.dropped(speaker)) => {
-                Some(own.call())
+                Some(own.branch_id())
             }
             Role::Tried(_) => None,
         };
-        call.filter(|_| !membership.shuts_out(speaker))
+        branch_id.filter(|_| !membership.shuts_out(speaker))
     }
 }

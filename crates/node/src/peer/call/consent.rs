@@ -4,7 +4,7 @@
 //! fork, the microphone waits for a press. The branch's record says so, and so does that of every
 //! branch that the peer enters meanwhile, so neither a move nor a restart ends the wait.
 
-use muster_base::{CallId, Time};
+use muster_base::{BranchId, Time};
 use muster_media::{Frame, Life};
 use muster_membership::{Event, Lead, Membership};
 
@@ -54,13 +54,13 @@ pub(super) fn may_follow(cx: &Context, own: &Membership, lead: &Lead) -> bool {
 
 /// Whether the vote of branch `from` leads where a peer has set out for, or to what closings have made
 /// of that. Only then may it go unasked, or bring others after it.
-pub(super) fn is_voted(from: &Membership, way: [CallId; 2]) -> bool {
+pub(super) fn is_voted(from: &Membership, way: [BranchId; 2]) -> bool {
     way.into_iter().any(|to| from.is_headed_for(to))
 }
 
 impl Call {
     /// See [`crate::Peer::press`].
-    pub fn press(&mut self, cx: &mut Context, id: CallId, began: Time) {
+    pub fn press(&mut self, cx: &mut Context, id: BranchId, began: Time) {
         let Some(own) = self.branch(id).filter(|it| it.is_shown()) else { return };
         let offer = own.membership.status(cx.now).regroup_offer;
         let offer = offer.filter(|_| self.shared.consent.offered_at <= began);
@@ -84,7 +84,7 @@ impl Call {
     }
 
     /// Whether the microphone may be heard in branch `id`, and in those that the person has left for it.
-    pub fn has_consent(&self, id: CallId) -> bool {
+    pub fn has_consent(&self, id: BranchId) -> bool {
         self.branch(id).is_some_and(|branch| !branch.membership.awaits_press())
     }
 
@@ -92,7 +92,7 @@ impl Call {
     pub fn speak(
         &mut self,
         now: Time,
-        id: CallId,
+        id: BranchId,
         (frame, began): (&Frame, Time),
         life: &mut Option<Life>,
         actions: &mut std::collections::VecDeque<Action>,

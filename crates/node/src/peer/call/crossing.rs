@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Time, ms};
+use muster_base::{BranchId, DeviceId, Time, ms};
 use muster_membership::{
     Bars, CommandError, Ending, Event, Lead, Membership, Phase, Refusal, Regrouping, TELL_BY,
     Ticket, Trace,
@@ -27,10 +27,10 @@ const REBUFFED: Duration = ms(600_000);
 
 #[derive(Clone, Copy)]
 pub(super) struct Crossing {
-    pub from: CallId,
-    pub to: CallId,
+    pub from: BranchId,
+    pub to: BranchId,
     /// Where it set out for. A closing may have put `to` in the place of that.
-    pub aim: CallId,
+    pub aim: BranchId,
     pub cause: Cause,
     since: Time,
     until: Time,
@@ -64,14 +64,14 @@ enum Outcome {
 }
 
 impl Crossing {
-    pub fn new(now: Time, from: CallId, to: CallId, cause: Cause) -> Self {
+    pub fn new(now: Time, from: BranchId, to: BranchId, cause: Cause) -> Self {
         Self { from, to, aim: to, cause, since: now, until: now + PATIENCE, is_astray: false }
     }
 }
 
 impl Call {
     /// See [`crate::Peer::regroup`].
-    pub fn regroup(&mut self, cx: &mut Context, id: CallId) -> Result<CallId, CommandError> {
+    pub fn regroup(&mut self, cx: &mut Context, id: BranchId) -> Result<BranchId, CommandError> {
         match self.follow_or_found(cx, id, Cause::Regroup) {
             Err(CommandError::NotSeated) => self.regroup_from_held(cx),
             result => result,
@@ -81,26 +81,33 @@ impl Call {
     pub(super) fn follow_or_found(
         &mut self,
         cx: &mut Context,
-        id: CallId,
+        id: BranchId,
         cause: Cause,
-    ) -> Result<CallId, CommandError> {
+    ) -> Result<BranchId, CommandError> {
         let own = self.branch_mut(id).filter(|it| it.is_shown()).ok_or(CommandError::NoSuchCall)?;
         match own.lend(|it, net| it.regroup(cx.now, net, cx.addresses))? {
             Regrouping::Found(successor) => Ok(self.go_on_in(cx, id, *successor)),
             Regrouping::Return => Ok(id),
             Regrouping::Follow(ticket) => {
                 self.cross(cx, id, &ticket, cause);
-                let [own, trial] = self.pair(id, ticket.call()).expect("an offer leads elsewhere");
+                let [own, trial] =
+                    self.pair(id, ticket.branch_id()).expect("an offer leads elsewhere");
                 trial.membership.note_regroup(&own.membership);
-                Ok(ticket.call())
+                Ok(ticket.branch_id())
             }
         }
     }
 
     /// Starts to enter the branch of `ticket`, or asks there again.
-    pub(super) fn cross(&mut self, cx: &mut Context, from: CallId, ticket: &Ticket, cause: Cause) {
-        let (now, to) = (cx.now, ticket.call());
-        assert!(to != from && to.origin() == self.origin, "a crossing leads to a relative");
+    pub(super) fn cross(
+        &mut self,
+        cx: &mut Context,
+        from: BranchId,
+        ticket: &Ticket,
+        cause: Cause,
+    ) {
+        let (now, to) = (cx.now, ticket.branch_id());
+        assert!(to != from && to.call_id() == self.call_id, "a crossing leads to a relative");
         if matches!(cause, Cause::Merge(_)) && cx.who.probe.trace {
             cx.actions.push_back(Action::Trace(from, Trace::Scouts(to)));
         }
@@ -144,7 +151,7 @@ impl Call {
     pub(super) fn try_next(&mut self, cx: &mut Context) -> bool {
         let Some((own, (next, _))) = self.own().zip(self.next.as_ref()) else { return false };
         // The branch may have frozen while this waited.
-        if !(own.membership.may_scout() || own.membership.is_headed_for(next.call())) {
+        if !(own.membership.may_scout() || own.membership.is_headed_for(next.branch_id())) {
             self.next = None;
             return false;
         }
@@ -156,7 +163,7 @@ impl Call {
             Place::Crossing(Crossing { to, is_astray, .. }) => {
                 self.branch(to).map(|it| &it.membership).is_none_or(|trial| {
                     let goes_on = trial.heading().is_some() || is_astray && !trial.is_member();
-                    trial.refusal().is_some() || goes_on && next.call() != to && !is_voted
+                    trial.refusal().is_some() || goes_on && next.branch_id() != to && !is_voted
                 })
             }
             Place::Gone => false,
@@ -210,7 +217,7 @@ impl Call {
             Outcome::Rebuffed => {
                 self.rebuffs.retain(|_, until| now < *until);
                 self.rebuffs.insert(to, now + REBUFFED);
-                self.next.take_if(|(next, _)| next.call() == to);
+                self.next.take_if(|(next, _)| next.branch_id() == to);
                 self.give_up(crossing, now);
             }
             Outcome::Failed => {
@@ -235,7 +242,7 @@ impl Call {
         self.branch_mut(own).into_iter().for_each(|own| own.membership.stay(to));
     }
 
-    fn arrive(&mut self, cx: &mut Context, from: CallId, to: CallId) {
+    fn arrive(&mut self, cx: &mut Context, from: BranchId, to: BranchId) {
         let [own, trial] = self.pair(from, to).expect("both are held");
         trial.membership.follow_heading(None, Lead::Headed);
         trial.membership.answer_again(cx.now, &own.membership);
@@ -286,7 +293,7 @@ impl Call {
     }
 
     /// Tells the person once that only a ticket leads to `relative`, or that it bars them.
-    pub(super) fn ask_for_ticket(&mut self, cx: &mut Context, relative: CallId, why: Refusal) {
+    pub(super) fn ask_for_ticket(&mut self, cx: &mut Context, relative: BranchId, why: Refusal) {
         if let Some(own) = self.own().map(Branch::id)
             && self.needs_ticket.replace(relative) != Some(relative)
         {

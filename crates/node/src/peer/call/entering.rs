@@ -1,6 +1,6 @@
 //! How a branch comes to be the person's without a crossing: they start it, ask at its door, or find it on disk.
 
-use muster_base::CallId;
+use muster_base::BranchId;
 use muster_membership::{CommandError, Event, Membership, Newborn, Opening, Post, Ticket};
 
 use super::{Call, Cause, Context, Place};
@@ -9,7 +9,7 @@ use crate::peer::branch::{Branch, Role};
 
 impl Call {
     /// Takes a branch that nobody is shown yet.
-    pub(super) fn add(&mut self, cx: &mut Context, newborn: Newborn) -> CallId {
+    pub(super) fn add(&mut self, cx: &mut Context, newborn: Newborn) -> BranchId {
         let mut branch = (cx.equip)(newborn, cx.random.fork());
         let id = branch.id();
         self.erase(cx.actions, cx.keepsakes, |held| held.id() == id && held.is_over());
@@ -19,7 +19,7 @@ impl Call {
     }
 
     /// Puts the person in a new branch of a call that they are in no other branch of.
-    pub fn begin(&mut self, cx: &mut Context, newborn: Newborn) -> CallId {
+    pub fn begin(&mut self, cx: &mut Context, newborn: Newborn) -> BranchId {
         let id = self.add(cx, newborn);
         self.settle_in(id);
         id
@@ -61,8 +61,8 @@ impl Call {
     }
 
     /// See [`crate::Peer::join`].
-    pub fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
-        let to = ticket.call();
+    pub fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> BranchId {
+        let to = ticket.branch_id();
         let shown = self.own().filter(|it| it.is_shown() && !it.is_over()).map(Branch::id);
         if let Some(own) = shown.and_then(|own| self.branch_mut(own)) {
             own.membership.take_old_ticket(ticket);
@@ -90,10 +90,10 @@ impl Call {
     }
 
     /// See [`crate::Peer::join_channel`].
-    pub fn tune_in(&mut self, cx: &mut Context, post: Post, opening: Opening) -> CallId {
+    pub fn tune_in(&mut self, cx: &mut Context, post: Post, opening: Opening) -> BranchId {
         let shown = || self.branches.iter().filter(|it| it.is_shown()).map(|it| &it.membership);
         let own = shown().find(|it| it.is_off_hook());
-        let own = own.or_else(|| shown().find(|it| it.is_counted_on())).map(Membership::call);
+        let own = own.or_else(|| shown().find(|it| it.is_counted_on())).map(Membership::branch_id);
         let id = own.unwrap_or_else(|| {
             // One that has just hung up or moved on has the same id.
             self.branches.retain(|it| it.id() != post.gate());
@@ -117,13 +117,13 @@ impl Call {
     }
 
     /// Hangs up, which ends a move that is under way too.
-    pub fn leave(&mut self, cx: &mut Context, id: CallId) -> Result<(), CommandError> {
+    pub fn leave(&mut self, cx: &mut Context, id: BranchId) -> Result<(), CommandError> {
         self.branch(id).filter(|it| it.is_shown()).ok_or(CommandError::NoSuchCall)?;
         self.hang_up(cx, id);
         Ok(())
     }
 
-    fn hang_up(&mut self, cx: &mut Context, id: CallId) {
+    fn hang_up(&mut self, cx: &mut Context, id: BranchId) {
         if self.trying(id).is_some() {
             (self.place, self.next) = (Place::In(id, cx.now), None);
         }
@@ -137,7 +137,7 @@ impl Call {
 
     /// Asks at the branch of `ticket`, or asks there again with it. False if the peer had it already.
     pub(super) fn enter(&mut self, cx: &mut Context, ticket: &Ticket) -> bool {
-        let id = ticket.call();
+        let id = ticket.branch_id();
         if let Some(branch) = self.branch_mut(id).filter(|it| it.membership.is_retired()) {
             branch.close(cx.actions);
         }
@@ -156,7 +156,7 @@ impl Call {
 
     /// Puts the person at the door of the branch of `ticket`.
     fn ask_at(&mut self, cx: &mut Context, ticket: &Ticket) {
-        let id = ticket.call();
+        let id = ticket.branch_id();
         // Its key may be long out of date, and must seal nothing that has been said since.
         if let Some(ended) = self.branch_mut(id).filter(|it| it.is_outdated() && !it.is_over()) {
             ended.close(cx.actions);
@@ -172,7 +172,7 @@ impl Call {
     pub(super) fn redirect(
         &mut self,
         cx: &mut Context,
-        own: CallId,
+        own: BranchId,
         ticket: &Ticket,
         verified: bool,
     ) {
@@ -180,7 +180,7 @@ impl Call {
         let given = verified && !old.membership.awaits_press();
         old.membership.note_led_away();
         let post = old.membership.post();
-        cx.actions.push_back(Action::Event(own, Event::Moved { successor: ticket.call() }));
+        cx.actions.push_back(Action::Event(own, Event::Moved { successor: ticket.branch_id() }));
         if old.membership.is_off_hook() && post.is_some() && old.membership.may_be_seated_by_one() {
             // A channel's rivals all admit. The one that we asked may yet, and must get its seat back.
             old.let_go(cx.actions);
@@ -192,14 +192,14 @@ impl Call {
             old.role = Role::Tried(None);
         }
         self.ask_at(cx, ticket);
-        let [old, entered] = self.pair(own, ticket.call()).expect("it was just entered");
+        let [old, entered] = self.pair(own, ticket.branch_id()).expect("it was just entered");
         entered.membership.wait_on(&old.membership);
         entered.lend(|it, net| it.take_over_post(cx.now, net, post));
         if !given {
             entered.membership.set_awaits_press(true);
             self.shared.consent.revoke();
             self.shared.consent.warn(cx.now);
-            cx.actions.push_back(Action::Event(ticket.call(), Event::Unverified));
+            cx.actions.push_back(Action::Event(ticket.branch_id(), Event::Unverified));
         }
     }
 
@@ -207,10 +207,10 @@ impl Call {
     pub(super) fn take_up_successor(
         &mut self,
         cx: &mut Context,
-        closed: CallId,
+        closed: BranchId,
         heir: Newborn,
     ) -> bool {
-        let (id, old) = (heir.0.call(), self.branch_mut(closed).expect("it has just said so"));
+        let (id, old) = (heir.0.branch_id(), self.branch_mut(closed).expect("it has just said so"));
         old.membership.suspect(true);
         let (is_shown, has_been) = (old.is_shown(), old.outlived == Some(id));
         // Word of it may have come first, and we have asked for another seat there. That request would

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use muster_base::{CallId, ms};
+use muster_base::{BranchId, ms};
 use muster_membership::{Event, Keepsakes};
 
 use super::consent::is_voted;
@@ -22,9 +22,9 @@ const OVERLAP: Duration = ms(3_000);
 #[derive(Default)]
 pub(in crate::peer) struct Remains {
     /// Writes under way. Their results must not be credited to a later life in the same branch.
-    orphaned: Vec<CallId>,
+    orphaned: Vec<BranchId>,
     /// Each with the successor until whose first write its record stays.
-    superseded: Vec<(CallId, CallId)>,
+    superseded: Vec<(BranchId, BranchId)>,
 }
 
 impl Remains {
@@ -35,7 +35,7 @@ impl Remains {
 
 impl Call {
     /// Takes the person from branch `from` to `to`.
-    pub(super) fn retire(&mut self, cx: &mut Context, from: CallId, to: CallId) {
+    pub(super) fn retire(&mut self, cx: &mut Context, from: BranchId, to: BranchId) {
         let is_own = self.own().is_some_and(|own| own.id() == from);
         let [old, next] = self.pair(from, to).expect("the successor is entered first");
         next.membership.take_over(&old.membership);
@@ -61,7 +61,7 @@ impl Call {
     }
 
     /// Stops taking part in branch `old`, whose sound from now on is that of `successor`.
-    pub(super) fn wind_up(&mut self, cx: &mut Context, old: CallId, successor: CallId) {
+    pub(super) fn wind_up(&mut self, cx: &mut Context, old: BranchId, successor: BranchId) {
         let aim = self.crossing().filter(|it| it.to == successor).map_or(successor, |it| it.aim);
         let [left, next] = self.pair(old, successor).expect("both are held");
         let view = next.membership.view().map(|view| view.number).unwrap_or_default();
@@ -143,7 +143,7 @@ impl Call {
     }
 
     /// See [`crate::Peer::handle_saved`].
-    pub fn handle_saved(&mut self, cx: &mut Context, id: CallId, saved: bool) {
+    pub fn handle_saved(&mut self, cx: &mut Context, id: BranchId, saved: bool) {
         if let Some(at) = self.remains.orphaned.iter().position(|orphan| *orphan == id) {
             self.remains.orphaned.remove(at);
         } else if let Some(branch) = self.branch_mut(id) {
@@ -187,7 +187,7 @@ impl Call {
     /// Keeps the record of a branch that has `ended` for as long as its successor has none, so that a
     /// restart still finds the way. Those that were kept for it go on with it, or go.
     fn bequeath_record(&mut self, actions: &mut VecDeque<Action>, ended: &Branch) {
-        let is_unsaved = |id: &CallId| {
+        let is_unsaved = |id: &BranchId| {
             self.branch(*id).is_some_and(|it| it.is_shown() && !it.membership.has_saved())
         };
         let Some(successor) = ended.heard_as().filter(is_unsaved) else {
@@ -200,7 +200,7 @@ impl Call {
     }
 
     /// Deletes the records that stood in for that of branch `id`, but for any that the peer is back in.
-    fn forget_superseded(&mut self, actions: &mut VecDeque<Action>, id: CallId) {
+    fn forget_superseded(&mut self, actions: &mut VecDeque<Action>, id: BranchId) {
         for (old, _) in Vec::from_iter(self.remains.superseded.extract_if(.., |(_, by)| *by == id))
         {
             actions.extend(self.branch(old).is_none().then_some(Action::Forget(old)));

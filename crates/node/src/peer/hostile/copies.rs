@@ -5,9 +5,9 @@ use super::{Site, TICK, name};
 #[test]
 fn a_copied_home_and_an_old_disk_make_no_two_lists_of_one_number() {
     let mut site = Site::new(0);
-    let call = site.peers[0].start_call(site.now, name(0), false);
+    let branch_id = site.peers[0].start_call(site.now, name(0), false);
     site.advance(TICK);
-    let ticket = site.peers[0].invite(site.now, call).unwrap();
+    let ticket = site.peers[0].invite(site.now, branch_id).unwrap();
     (1..4).for_each(|peer| _ = site.peers[peer].join(site.now, &ticket));
     site.advance(2_000);
     site.sides = [0, 0, 1, 1, 0];

@@ -3,7 +3,7 @@
 use muster_membership::{Legacy, Membership};
 
 use super::{PEERS, Site, TICK, address, name};
-use crate::CallId;
+use crate::BranchId;
 
 const EXPELLED: usize = 2;
 /// Its second device, which has a call of its own.
@@ -11,17 +11,17 @@ const STRANGER: usize = 3;
 
 impl Site {
     /// A call of three that has come through a blackout, and so may have relatives.
-    fn successor() -> (Self, CallId) {
+    fn successor() -> (Self, BranchId) {
         let mut site = Site::new(0);
-        let call = site.peers[0].start_call(site.now, name(0), false);
+        let branch_id = site.peers[0].start_call(site.now, name(0), false);
         site.advance(TICK);
-        let ticket = site.peers[0].invite(site.now, call).unwrap();
+        let ticket = site.peers[0].invite(site.now, branch_id).unwrap();
         (1..3).for_each(|peer| _ = site.peers[peer].join(site.now, &ticket));
         site.advance(1_000);
         (0..3).for_each(|peer| site.peers[peer] = site.boot(peer));
         site.advance(5_000);
-        let successor = site.peers[0].status(site.now)[0].call;
-        assert_ne!(successor, call);
+        let successor = site.peers[0].status(site.now)[0].branch_id;
+        assert_ne!(successor, branch_id);
         (site, successor)
     }
 
@@ -40,7 +40,7 @@ impl Site {
                 status
                     .polls
                     .iter()
-                    .for_each(|it| _ = peer.vote(self.now, status.call, it.id, true));
+                    .for_each(|it| _ = peer.vote(self.now, status.branch_id, it.id, true));
             }
         }
     }
@@ -48,13 +48,13 @@ impl Site {
 
 #[test]
 fn whoever_has_voted_to_expel_a_member_does_not_follow_it() {
-    let (mut site, call) = Site::successor();
+    let (mut site, branch_id) = Site::successor();
     let view = site.peers[EXPELLED].newest_views().next().unwrap();
     let (forger, estate) = (&mut site.peers[STRANGER], Legacy::of(&view).into());
     let forgery = Membership::succeed(site.now, forger.who.clone(), forger.random.fork(), estate);
     forger.begin(site.now, forgery);
     let (subject, leader) = (site.peers[EXPELLED].who.identity.device(), 0);
-    site.peers[leader].expel(site.now, call, subject).unwrap();
+    site.peers[leader].expel(site.now, branch_id, subject).unwrap();
     let has_committed = |site: &Site| {
         site.peers[leader].calls.branches().next().unwrap().membership.view().unwrap().barred.len()
             == 1
@@ -88,19 +88,19 @@ fn whoever_has_voted_to_expel_a_member_does_not_follow_it() {
         site.agree_to_all();
         site.advance(100);
     }
-    let calls = [0, 1].map(|peer| site.peers[peer].status(site.now)[0].call);
-    assert_eq!((calls, site.tally.frames[STRANGER]), ([call; 2], 0));
+    let branch_ids = [0, 1].map(|peer| site.peers[peer].status(site.now)[0].branch_id);
+    assert_eq!((branch_ids, site.tally.frames[STRANGER]), ([branch_id; 2], 0));
 }
 
 #[test]
 fn word_to_merge_into_this_very_call_is_ignored() {
-    let (mut site, call) = Site::successor();
+    let (mut site, branch_id) = Site::successor();
     site.lead(0, 1);
     site.advance(20_000);
     for peer in &mut site.peers[..3] {
         assert!(
             peer.calls.branches().count() == 1
-                && peer.calls.branches_mut().next().unwrap().id() == call
+                && peer.calls.branches_mut().next().unwrap().id() == branch_id
                 && peer.calls.branches_mut().next().unwrap().is_shown()
         );
         assert_eq!(

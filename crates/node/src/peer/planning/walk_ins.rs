@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, Identity, Incarnation, Random, Time, ms, wire};
+use muster_base::{BranchId, Identity, Incarnation, Random, Time, ms, wire};
 use muster_link::Links;
 use muster_net::{LinkEvent, Role};
 use muster_org::{Act, Card, CardOffer, WalkInCode};
@@ -125,7 +125,7 @@ impl Peer {
     /// offer is void.
     pub fn await_deputy(&mut self) -> WalkInCode {
         let key = Identity::from_seed(&zeroize::Zeroizing::new(self.random.bytes()));
-        let (mut links, gate) = (Links::new(self.random.fork()), CallId(self.random.bytes()));
+        let (mut links, gate) = (Links::new(self.random.fork()), BranchId(self.random.bytes()));
         links.set_gates(&[gate]);
         let addresses = self.addresses.iter().copied().take(FEW).collect();
         let code =

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_base::{CallId, DeviceId};
+use muster_base::{BranchId, DeviceId};
 use muster_membership::Memento;
 
 use super::Bar;
@@ -21,18 +21,18 @@ impl Bar {
     pub(crate) fn condense(list: &[Self]) -> Option<Vec<Self>> {
         let mut last = BTreeMap::new();
         for Self { gate, memento, .. } in list {
-            if let Memento::Left(call, view, _) = *memento {
-                last.entry((*gate, call)).and_modify(|it| *it = view.max(*it)).or_insert(view);
+            if let Memento::Left(branch_id, view, _) = *memento {
+                last.entry((*gate, branch_id)).and_modify(|it| *it = view.max(*it)).or_insert(view);
             }
         }
         let counts = |it: &&Self| match it.memento {
-            Memento::Left(call, view, _) => last[&(it.gate, call)] == view,
+            Memento::Left(branch_id, view, _) => last[&(it.gate, branch_id)] == view,
             _ => !matches!(it.memento, Memento::Omitted(_)),
         };
         let mut rest = Vec::from_iter(list.iter().filter(counts).cloned());
         (list.len() - rest.len() >= FEWEST.max(rest.len())).then(|| {
             let memento = Memento::Omitted(Self::count(list) - rest.len());
-            rest.push(Self { gate: CallId([0; 16]), device: DeviceId([0; 32]), memento });
+            rest.push(Self { gate: BranchId([0; 16]), device: DeviceId([0; 32]), memento });
             rest
         })
     }
@@ -48,11 +48,11 @@ mod tests {
     use crate::{Disk, Folder, Kept, Store};
 
     fn bar(device: u8, memento: Memento) -> Bar {
-        Bar { gate: CallId([1; 16]), device: DeviceId([device; 32]), memento }
+        Bar { gate: BranchId([1; 16]), device: DeviceId([device; 32]), memento }
     }
 
     fn left(call: u8, view: u32) -> Bar {
-        bar(0, Memento::Left(CallId([call; 16]), ViewNumber(view), [call; 10]))
+        bar(0, Memento::Left(BranchId([call; 16]), ViewNumber(view), [call; 10]))
     }
 
     #[test]

@@ -8,7 +8,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Incarnation, Random, Signature};
+use muster_base::{BranchId, DeviceId, Incarnation, Random, Signature};
 use muster_base::{Time, ms, wire};
 use muster_link::Links;
 use muster_membership::Ticket;
@@ -86,9 +86,9 @@ pub struct Line {
 }
 
 /// The gate that is kept by the devices with this handle.
-pub fn gate(card: &Card, handle: &str) -> CallId {
+pub fn gate(card: &Card, handle: &str) -> BranchId {
     let digest = card.secret().derive("muster doorbell", &handle);
-    CallId(*digest.0.first_chunk().expect("a digest is longer"))
+    BranchId(*digest.0.first_chunk().expect("a digest is longer"))
 }
 
 impl Lines {
@@ -113,7 +113,7 @@ impl Lines {
         self.lines.iter().any(|it| it.who.is_none() && it.heard == LineState::Over(Miss::Revoked))
     }
 
-    pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr) {
+    pub fn knock(&mut self, now: Time, gate: BranchId, to: SocketAddr) {
         self.links.knock(now, gate, to, &wire::encode(&self.links.incarnation()));
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Incarnation, Name, Random, Time, ms};
+use muster_base::{BranchId, DeviceId, Incarnation, Name, Random, Time, ms};
 use muster_org::{Card, Credential};
 
 use super::Direction::{self, Incoming, Outgoing};
@@ -109,8 +109,9 @@ impl Phone {
         else {
             return Err(RingError::NotRinging);
         };
-        let (id, call) = (*id, peer.start_rung_call(now, title(caller, self.card.credential())));
-        self.enter(now, peer, RingState::Connecting(call));
+        let (id, branch_id) =
+            (*id, peer.start_rung_call(now, title(caller, self.card.credential())));
+        self.enter(now, peer, RingState::Connecting(branch_id));
         Ok(id)
     }
 
@@ -195,13 +196,13 @@ impl Phone {
         let heard = self.line().map(|line| line.heard.clone());
         let Current { ring, until, with } = self.current.as_ref()?;
         let (placed_here, device) = (matches!(with, With::Callee(_)), ring.who.as_ref()?.device);
-        if let Connecting(call) = ring.state {
-            let status = peer.status(now).into_iter().find(|status| status.call == call);
+        if let Connecting(branch_id) = ring.state {
+            let status = peer.status(now).into_iter().find(|status| status.branch_id == branch_id);
             let Some(status) = status.filter(|status| status.phase != Phase::Leaving) else {
                 return Some(Missed(self.own_refusal()));
             };
             if status.view.is_some_and(|view| view.seat(&device).is_some()) {
-                return Some(Answered(call));
+                return Some(Answered(branch_id));
             } else if !placed_here && !status.writable {
                 return Some(Missed(Miss::Unsaved));
             }
@@ -212,7 +213,7 @@ impl Phone {
             (Some(LineState::Ringing), Looking) if placed_here => Ringing,
             (Some(LineState::Answered(ticket)), Looking | Ringing) if placed_here => {
                 // A real answer starts a new call. To give up on one of ours would hang that up.
-                match peer.calls.of(ticket.call()).is_some() {
+                match peer.calls.of(ticket.branch_id()).is_some() {
                     true => Missed(Miss::Lost),
                     false => Connecting(peer.join(now, &ticket)),
                 }
@@ -285,8 +286,8 @@ impl Phone {
         let Some(line) = self.line() else { return };
         let word = match (state, &line.heard) {
             _ if placed_here => Some(LineState::Ring(line.address)),
-            (RingState::Connecting(call), LineState::Ring(here)) => {
-                peer.invite_to(call, *here).map(LineState::Answered)
+            (RingState::Connecting(branch_id), LineState::Ring(here)) => {
+                peer.invite_to(branch_id, *here).map(LineState::Answered)
             }
             _ => Some(LineState::Ringing),
         };
@@ -307,7 +308,7 @@ impl Phone {
         let device = ring.who.as_ref().map(|who| who.device);
         match (&miss, before) {
             (None, _) => self.callers.retain(|(caller, _)| Some(*caller) != device),
-            (Some(_), RingState::Connecting(call)) => _ = peer.leave(now, call),
+            (Some(_), RingState::Connecting(branch_id)) => _ = peer.leave(now, branch_id),
             _ => {}
         }
         self.line().into_iter().for_each(|line| line.end(now, miss.clone()));
@@ -355,9 +356,9 @@ impl Phone {
     }
 
     /// The call that waits for its second member.
-    pub fn connecting(&self) -> Option<CallId> {
+    pub fn connecting(&self) -> Option<BranchId> {
         match self.ring()?.state {
-            RingState::Connecting(call) => Some(call),
+            RingState::Connecting(branch_id) => Some(branch_id),
             _ => None,
         }
     }

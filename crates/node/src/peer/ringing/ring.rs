@@ -1,6 +1,6 @@
 //! What a person is told of a ring.
 
-use muster_base::{CallId, Name};
+use muster_base::{BranchId, Name};
 use muster_org::Credential;
 use serde::{Deserialize, Serialize};
 
@@ -41,9 +41,9 @@ pub enum RingState {
     /// The callee's device rings.
     Ringing,
     /// The callee has answered, and the caller is on its way into this call.
-    Connecting(CallId),
+    Connecting(BranchId),
     /// Both are in this call.
-    Answered(CallId),
+    Answered(BranchId),
     /// There will be no call.
     Missed(Miss),
 }

@@ -31,10 +31,13 @@ impl Session {
         let channels = Vec::from_iter(cx.peer.summed_up().filter(|_| !watches.is_empty()).cloned());
         let mut before = std::mem::take(&mut self.watching.posting.0);
         for of @ (organisation, channel) in &channels {
-            let is_its = |it: &&CallStatus| self.calls[&it.call].is_shown() && is_on(it, of);
+            let is_its = |it: &&CallStatus| self.calls[&it.branch_id].is_shown() && is_on(it, of);
             let Some(status) = statuses.iter().find(is_its) else { continue };
-            let alerts =
-                cx.peer.board().notes(status.call.origin()).filter(|it| it.is_standing_alert());
+            let alerts = cx
+                .peer
+                .board()
+                .notes(status.branch_id.call_id())
+                .filter(|it| it.is_standing_alert());
             let alerts = alerts.filter(|it| !it.is_cleared()).count() as u32;
             for (watch, _) in watches.iter().filter(|it| it.1 == *organisation) {
                 let told = match before.remove(&(*watch, channel.clone())) {
@@ -65,30 +68,31 @@ impl Session {
     }
 
     fn sum_up(&self, cx: &Context, status: &CallStatus) -> Summary {
-        let (origin, view) = (status.call.origin(), status.view.as_deref());
+        let (call_id, view) = (status.branch_id.call_id(), status.view.as_deref());
         let lost = self.hearing(cx, status).lost;
         let people = view.into_iter().flat_map(|it| &it.seats).filter(|it| it.kind.is_person());
         // A call of two cannot vote it out.
         let people = people.filter(|it| !cx.peer.roll().revoked.contains(&it.device));
         let present =
             people.map(|seat| &seat.device).filter(|seat| lost.iter().all(|it| it.who != **seat));
-        let is_guest = |it: &&_| self.notes.people.get(&origin).is_some_and(|all| all.is_guest(it));
+        let is_guest =
+            |it: &&_| self.notes.people.get(&call_id).is_some_and(|all| all.is_guest(it));
         let guests = present.clone().chain(lost.iter().map(|it| &it.who)).filter(is_guest).count();
         let missing = lost.iter().map(|it| {
-            (self.somebody(origin, &it.who, None).subject, it.seconds.map(|it| it as u32))
+            (self.somebody(call_id, &it.who, None).subject, it.seconds.map(|it| it as u32))
         });
         let alerts =
-            cx.peer.board().notes(origin).filter(|it| it.is_standing_alert() && !it.is_cleared());
+            cx.peer.board().notes(call_id).filter(|it| it.is_standing_alert() && !it.is_cleared());
         let alerts = Vec::from_iter(alerts.map(|held| {
             let text = held.note.body.text().map(|it| it.chars().take(ALERT_WORDS).collect());
-            (self.somebody(origin, &held.note.author, Some(&held.note.name)).subject, text)
+            (self.somebody(call_id, &held.note.author, Some(&held.note.name)).subject, text)
         }));
         let ancestors = view.into_iter().flat_map(|it| &it.charter.ancestors).map(|it| it.0);
         // The last is the channel's gate, which all its calls have.
         let count =
             view.map_or(0, |it| it.charter.ancestors.len().saturating_sub(1).min(ANCESTORS));
-        let calls = view.map(|_| status.call).into_iter().chain(ancestors.take(count));
-        let links = cx.peer.routes(status.call);
+        let calls = view.map(|_| status.branch_id).into_iter().chain(ancestors.take(count));
+        let links = cx.peer.routes(status.branch_id);
         let links = || links.iter().filter(|it| it.in_touch).map(|it| &it.health);
         let loss = links().filter_map(|it| it.route_loss).fold(0.0, f32::max);
         Summary {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use muster_node::{CallId, Context, DeviceId, Time};
+use muster_node::{BranchId, Context, DeviceId, Time};
 
 use crate::session::notes::people::People;
 use crate::session::transmissions::{Lapse, Reach};
@@ -136,9 +136,9 @@ impl Delivery {
         }
     }
 
-    pub fn follow(&mut self, cx: &Context, call: CallId, people: &People) {
+    pub fn follow(&mut self, cx: &Context, branch_id: BranchId, people: &People) {
         for Run { frames, last_at, reach, lost, doubted, is_repeated, .. } in &mut self.runs {
-            let lapses = reach.follow(cx, (call, people), frames.clone(), *last_at);
+            let lapses = reach.follow(cx, (branch_id, people), frames.clone(), *last_at);
             for Lapse { device, was_away, is_certain, is_waited_at } in lapses {
                 // A gateway takes with it all that it has yet to air.
                 let at = if is_waited_at {
@@ -159,7 +159,7 @@ impl Delivery {
             }
         }
         if !self.runs.is_empty() {
-            let listeners = BTreeSet::from_iter(cx.peer.listeners(cx.now, call).into_keys());
+            let listeners = BTreeSet::from_iter(cx.peer.listeners(cx.now, branch_id).into_keys());
             self.listeners.extend(&listeners);
             if let Some(run) =
                 self.runs.last_mut().filter(|it| !it.is_over && !listeners.is_empty())

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{Body, CallId, Context, DeviceId, Held, Note, NoteError, Origin};
+use muster_node::{Body, BranchId, CallId, Context, DeviceId, Held, Note, NoteError};
 
 use crate::failure::Failure;
 pub(super) use crate::ports::NOWHERE;
@@ -19,18 +19,22 @@ impl Session {
     pub(in crate::session) fn raise_alert(
         &mut self,
         cx: &mut Context,
-        first: impl Into<Option<CallId>>,
+        first: impl Into<Option<BranchId>>,
         (is_pressed, text): (bool, Option<&str>),
-    ) -> Result<Vec<(CallId, Arc<Note>)>, NoteError> {
+    ) -> Result<Vec<(BranchId, Arc<Note>)>, NoteError> {
         self.notes.is_alert_current = true;
         let (now, alert) = (cx.now, Body::alert(self.standby.positions.own(cx.now), is_pressed));
         let first = first.into();
         let earlier = Vec::from_iter(self.own_alerts(cx).iter().map(|it| it.note.clone()));
         let alert = alert.saying(text.or_else(|| earlier.last()?.body.text()));
-        let raise = |call| {
-            Some((call, cx.peer.write_note(now, call, (alert.clone(), self.stamp()), None).ok()?))
+        let raise = |branch_id| {
+            Some((
+                branch_id,
+                cx.peer.write_note(now, branch_id, (alert.clone(), self.stamp()), None).ok()?,
+            ))
         };
-        let Some((call, note)) = first.into_iter().chain(self.calls_to_alert()).find_map(raise)
+        let Some((branch_id, note)) =
+            first.into_iter().chain(self.calls_to_alert()).find_map(raise)
         else {
             cx.peer.board_mut().set_title(NOWHERE, String::new());
             let kept = cx
@@ -38,28 +42,29 @@ impl Session {
                 .write_outside(NOWHERE, self.stamp(), |board, by| board.write(now, by, alert));
             return Ok(vec![(NOWHERE, kept?)]);
         };
-        let is_in_reach = first == Some(call)
+        let is_in_reach = first == Some(branch_id)
             && cx.peer.board().get(note.id()).is_some_and(|it| self.in_reach(it).next().is_some());
         // Whoever has acknowledged the one that it replaces must do so afresh, in whichever call.
         let replaced = earlier.iter().filter(|it| note.ends.contains(&it.id()));
         let copies = earlier.iter().filter(|it| replaced.clone().any(|old| old.is_twin(it)));
-        let is_due = |origin| {
-            origin != note.origin && (!is_in_reach || copies.clone().any(|it| it.origin == origin))
+        let is_due = |call_id| {
+            call_id != note.call_id
+                && (!is_in_reach || copies.clone().any(|it| it.call_id == call_id))
         };
-        Ok([vec![(call, note.clone())], self.copy_alert(cx, &note, is_due)].concat())
+        Ok([vec![(branch_id, note.clone())], self.copy_alert(cx, &note, is_due)].concat())
     }
 
     /// An urgent press that is refused is still a call for help.
     pub(in crate::session) fn alert_instead(
         &mut self,
         cx: &mut Context,
-        call: Option<CallId>,
+        branch_id: Option<BranchId>,
         mut refusal: Failure,
     ) -> Failure {
-        if let Some((call, alert)) =
-            self.raise_alert(cx, call, (true, None)).iter().flatten().next()
+        if let Some((branch_id, alert)) =
+            self.raise_alert(cx, branch_id, (true, None)).iter().flatten().next()
         {
-            self.log_own_press(cx, *call, alert);
+            self.log_own_press(cx, *branch_id, alert);
             refusal.message +=
                 ". Nobody hears it, but its alert is raised, and goes out as soon as it can";
         }
@@ -72,7 +77,7 @@ impl Session {
         let mut own = self.own_alerts(cx);
         let latest = own.last().map(|it| it.note.clone());
         own.retain(|it| latest.as_ref().is_some_and(|latest| it.note.is_twin(latest)));
-        let has_call = own.iter().any(|it| self.shown_call(it.note.origin).is_some());
+        let has_call = own.iter().any(|it| self.shown_call(it.note.call_id).is_some());
         self.notes.is_alert_current |= has_call;
         // It was delivered, and its person has since hung up and stopped Muster.
         let is_bygone = !self.notes.is_alert_current && own.iter().any(|it| !it.got().is_empty());
@@ -85,8 +90,8 @@ impl Session {
             return;
         };
         if !has_call || cx.now - *self.notes.stranded_since.get_or_insert(cx.now) >= STRANDED {
-            let reached = Vec::from_iter(own.iter().map(|it| it.note.origin));
-            self.copy_alert(cx, &latest, |origin| !reached.contains(&origin));
+            let reached = Vec::from_iter(own.iter().map(|it| it.note.call_id));
+            self.copy_alert(cx, &latest, |call_id| !reached.contains(&call_id));
         }
     }
 
@@ -96,9 +101,9 @@ impl Session {
         let own = Vec::from_iter(self.own_alerts(cx).iter().map(|it| it.note.clone()));
         for alert in &own {
             let mut others =
-                own.iter().filter(|it| it.origin == alert.origin && it.id() != alert.id());
+                own.iter().filter(|it| it.call_id == alert.call_id && it.id() != alert.id());
             if others.clone().next().is_some() && !others.any(|it| it.follows(alert)) {
-                self.copy_alert(cx, alert, |origin| origin == alert.origin);
+                self.copy_alert(cx, alert, |call_id| call_id == alert.call_id);
                 return;
             }
         }
@@ -108,13 +113,15 @@ impl Session {
     pub(super) fn withdraw_in(
         &self,
         cx: &mut Context,
-        call: CallId,
+        branch_id: BranchId,
         like: &Body,
     ) -> Result<Arc<Note>, NoteError> {
         let now = cx.now;
-        match cx.peer.withdraw_note(now, call, (like.clone(), self.stamp())) {
+        match cx.peer.withdraw_note(now, branch_id, (like.clone(), self.stamp())) {
             Err(NoteError::NoSuchCall) => {
-                cx.peer.write_outside(call, self.stamp(), |board, by| board.withdraw(now, by, like))
+                cx.peer.write_outside(branch_id, self.stamp(), |board, by| {
+                    board.withdraw(now, by, like)
+                })
             }
             result => result,
         }
@@ -125,10 +132,10 @@ impl Session {
         let own = board
             .all_standing()
             .filter(|it| it.is_standing_alert() && it.note.author == self.device);
-        own.filter(|it| board.title(it.note.origin).is_some()).collect()
+        own.filter(|it| board.title(it.note.call_id).is_some()).collect()
     }
 
-    fn calls_to_alert(&self) -> impl Iterator<Item = CallId> {
+    fn calls_to_alert(&self) -> impl Iterator<Item = BranchId> {
         self.calls.iter().filter(|(_, call)| call.is_shown()).map(|(id, _)| *id)
     }
 
@@ -137,22 +144,22 @@ impl Session {
         &self,
         cx: &mut Context,
         alert: &Note,
-        is_due: impl Fn(Origin) -> bool,
-    ) -> Vec<(CallId, Arc<Note>)> {
-        let others = self.calls_to_alert().filter(|id| is_due(id.origin()));
+        is_due: impl Fn(CallId) -> bool,
+    ) -> Vec<(BranchId, Arc<Note>)> {
+        let others = self.calls_to_alert().filter(|id| is_due(id.call_id()));
         let is_shared = self.standby.positions.is_on();
         others
-            .filter_map(|call| {
-                Some((call, cx.peer.copy_alert(cx.now, call, alert, is_shared).ok()?))
+            .filter_map(|branch_id| {
+                Some((branch_id, cx.peer.copy_alert(cx.now, branch_id, alert, is_shared).ok()?))
             })
             .collect()
     }
 
     /// The people in touch to whom it goes. A rung call does not count, since it ends by itself.
     fn in_reach<'a>(&'a self, alert: &'a Held) -> impl Iterator<Item = &'a DeviceId> {
-        let origin = alert.note.origin;
-        let call = self.shown_call(origin).filter(|id| !self.calls[id].rung);
-        call.and(self.notes.people.get(&origin)).into_iter().flat_map(|people| {
+        let call_id = alert.note.call_id;
+        let branch_id = self.shown_call(call_id).filter(|id| !self.calls[id].rung);
+        branch_id.and(self.notes.people.get(&call_id)).into_iter().flat_map(|people| {
             people.persons().filter(|it| people.is_present(it) && alert.is_meant_for(it))
         })
     }

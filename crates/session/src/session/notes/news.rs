@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{Body, CallId, Context, DeviceId, Name, Note, NoteNews, Origin, Time};
+use muster_node::{Body, BranchId, CallId, Context, DeviceId, Name, Note, NoteNews, Time};
 use muster_voice::Tone;
 
 use super::time_of;
@@ -27,18 +27,22 @@ impl Session {
     pub(in crate::session) fn handle_note(
         &mut self,
         cx: &mut Context,
-        origin: Origin,
+        call_id: CallId,
         news: NoteNews,
     ) {
-        let call = self.call_of(origin).or(cx.peer.board().title(origin).map(|(call, _)| *call));
-        let (Some(_), Some(call)) = (self.next_review, call) else {
-            return self.notes.early.extend(self.next_review.is_none().then_some((origin, news)));
+        let branch_id = self.call_of(call_id).or(cx
+            .peer
+            .board()
+            .title(call_id)
+            .map(|(branch_id, _)| *branch_id));
+        let (Some(_), Some(branch_id)) = (self.next_review, branch_id) else {
+            return self.notes.early.extend(self.next_review.is_none().then_some((call_id, news)));
         };
         // A note can come with its sender's seat, before any review.
         if matches!(news, NoteNews::Came(_))
-            && let Some(status) = cx.peer.status(cx.now).iter().find(|it| it.call == call)
+            && let Some(status) = cx.peer.status(cx.now).iter().find(|it| it.branch_id == branch_id)
         {
-            self.notes.people.entry(origin).or_default().follow(
+            self.notes.people.entry(call_id).or_default().follow(
                 cx,
                 status,
                 self.host.date().as_second(),
@@ -49,10 +53,10 @@ impl Session {
             NoteNews::Answered(note, device, name) => (note, Change::Answered(*device, name)),
             NoteNews::Over(note) => (note, Change::Over),
             NoteNews::Saved(id, saved) => return self.handle_note_saved(cx, *id, *saved),
-            NoteNews::Counted(id, ..) => return self.handle_count(cx, call, *id),
+            NoteNews::Counted(id, ..) => return self.handle_count(cx, branch_id, *id),
             NoteNews::Listed(..) | NoteNews::Offered(..) | NoteNews::Sealed(..) => return,
         };
-        let Some(mut report) = self.report_of(call, note, change) else { return };
+        let Some(mut report) = self.report_of(branch_id, note, change) else { return };
         let shown = cx.peer.board().get(note.id()).filter(|it| it.was_shown_by(&self.device));
         let was_read = shown.is_some_and(|it| it.is_answered());
         if let Report::Text(text) = &mut report {
@@ -61,7 +65,7 @@ impl Session {
             alert.again = self.may_have_told(cx, note, change);
         }
         if self.is_shut(cx) && matches!(report, Report::Text(_) | Report::Position { .. }) {
-            let seated_in = self.logged_call(cx, call, note.author);
+            let seated_in = self.logged_call(cx, branch_id, note.author);
             return self.log.iter_mut().for_each(|log| log.handle_note(cx.peer, seated_in, &news));
         }
         self.show_on_map(cx, note, &report);
@@ -71,9 +75,9 @@ impl Session {
         self.next_review = Some(cx.now);
         if let (Body::Alert(_), Change::Over) = (&note.body, change) {
             // After its cancel, a press would read as a new emergency.
-            self.tell_presses(cx, |_, it| (it.origin, it.author) == (origin, note.author));
+            self.tell_presses(cx, |_, it| (it.call_id, it.author) == (call_id, note.author));
         }
-        let seated_in = self.logged_call(cx, call, note.author);
+        let seated_in = self.logged_call(cx, branch_id, note.author);
         self.log.iter_mut().for_each(|log| log.handle_note(cx.peer, seated_in, &news));
         if let (Body::Alert(alert), Change::Came) = (&note.body, change)
             && alert.is_pressed
@@ -83,23 +87,28 @@ impl Session {
             self.notes.presses.push((cx.now + FRAMES_FOLLOW, note.clone()));
         }
         if let (Body::Alert(_), Change::Over, Some(call)) =
-            (&note.body, change, self.calls.get_mut(&call))
+            (&note.body, change, self.calls.get_mut(&branch_id))
         {
             call.speakers.unmark_urgent(cx.now, &note.author);
         }
-        if !was_read && self.calls.get(&call).is_some_and(|it| it.is_played()) {
+        if !was_read && self.calls.get(&branch_id).is_some_and(|it| it.is_played()) {
             self.sound_note(cx.now, note, change);
         }
         self.audience.announce(report);
     }
 
     /// The press that has raised this `alert` is logged at once, since no frame of it may ever go out.
-    pub(in crate::session) fn log_own_press(&mut self, cx: &Context, call: CallId, alert: &Note) {
-        self.log_press(cx, call, alert, false);
+    pub(in crate::session) fn log_own_press(
+        &mut self,
+        cx: &Context,
+        branch_id: BranchId,
+        alert: &Note,
+    ) {
+        self.log_press(cx, branch_id, alert, false);
     }
 
-    fn log_press(&mut self, cx: &Context, call: CallId, alert: &Note, is_late: bool) {
-        let seated_in = self.logged_call(cx, call, alert.author);
+    fn log_press(&mut self, cx: &Context, branch_id: BranchId, alert: &Note, is_late: bool) {
+        let seated_in = self.logged_call(cx, branch_id, alert.author);
         self.log.iter_mut().for_each(|log| log.handle_press(cx.peer, seated_in, alert, is_late));
     }
 
@@ -113,14 +122,22 @@ impl Session {
         self.notes.told_presses.retain(|(until, _)| cx.now < *until);
         let due = Vec::from_iter(self.notes.presses.extract_if(.., |(at, it)| is_due(*at, it)));
         for (until, note) in due {
-            let Some(call) = self.call_of(note.origin) else { continue };
-            if self.calls[&call].speakers.urgent(cx.now).all(|(speaker, _)| speaker != note.author)
+            let Some(branch_id) = self.call_of(note.call_id) else { continue };
+            if self.calls[&branch_id]
+                .speakers
+                .urgent(cx.now)
+                .all(|(speaker, _)| speaker != note.author)
             {
                 let Somebody { name, device, subject } =
-                    self.somebody(note.origin, &note.author, Some(&note.name));
-                let report =
-                    Report::Urgent { name, device, subject, late: true, call: call.to_string() };
-                self.log_press(cx, call, &note, true);
+                    self.somebody(note.call_id, &note.author, Some(&note.name));
+                let report = Report::Urgent {
+                    name,
+                    device,
+                    subject,
+                    late: true,
+                    call: branch_id.to_string(),
+                };
+                self.log_press(cx, branch_id, &note, true);
                 self.audience.announce(report);
                 self.notes.told_presses.push((until, note));
             }
@@ -131,11 +148,11 @@ impl Session {
     pub(in crate::session) fn has_logged_press(
         &mut self,
         now: Time,
-        id: CallId,
+        id: BranchId,
         speaker: DeviceId,
     ) -> bool {
         let is_it = |(until, it): &mut (Time, Arc<Note>)| {
-            now < *until && (it.origin, it.author) == (id.origin(), speaker)
+            now < *until && (it.call_id, it.author) == (id.call_id(), speaker)
         };
         self.notes.told_presses.extract_if(.., is_it).count() > 0
     }
@@ -157,13 +174,18 @@ impl Session {
         self.sound.iter().for_each(|sound| sound.sound(tone));
     }
 
-    pub(super) fn report_of(&self, call: CallId, note: &Note, change: Change) -> Option<Report> {
-        let who = self.somebody(note.origin, &note.author, Some(&note.name));
-        let (id, time, call) = (note.id().to_string(), time_of(note), call.to_string());
+    pub(super) fn report_of(
+        &self,
+        branch_id: BranchId,
+        note: &Note,
+        change: Change,
+    ) -> Option<Report> {
+        let who = self.somebody(note.call_id, &note.author, Some(&note.name));
+        let (id, time, call) = (note.id().to_string(), time_of(note), branch_id.to_string());
         let again = false;
         let (at, by) = match change {
             Change::Came => (0, None),
-            Change::Answered(by, name) => (1, Some(self.somebody(note.origin, &by, Some(name)))),
+            Change::Answered(by, name) => (1, Some(self.somebody(note.call_id, &by, Some(name)))),
             Change::Over => (2, None),
         };
         Some(match &note.body {
@@ -213,12 +235,12 @@ impl Session {
 
     pub(in crate::session) fn somebody(
         &self,
-        origin: Origin,
+        call_id: CallId,
         device: &DeviceId,
         said: Option<&Name>,
     ) -> Somebody {
         let said = if *device == self.device { Some(&self.name) } else { said };
-        match self.notes.people.get(&origin) {
+        match self.notes.people.get(&call_id) {
             Some(people) => people.name(device, said),
             None => super::People::default().name(device, said),
         }

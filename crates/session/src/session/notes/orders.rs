@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_node::{Body, CallId, Context, Held, Note, NoteError, Position};
+use muster_node::{Body, BranchId, Context, Held, Note, NoteError, Position};
 use serde::{Deserialize, Serialize};
 
 use super::alert::NOWHERE;
@@ -105,7 +105,7 @@ impl Session {
     /// A call may get a new id while the person types. Its notes go on, so any id of it will do.
     pub(in crate::session) fn present_id(&self, name: String) -> String {
         let mut shown = self.calls.iter().filter(|(_, call)| call.is_shown()).map(|(id, _)| id);
-        shown.find(|id| name.ends_with(&id.origin().to_string())).map_or(name, ToString::to_string)
+        shown.find(|id| name.ends_with(&id.call_id().to_string())).map_or(name, ToString::to_string)
     }
 
     /// The person has seen the texts up to the `last`, in the order of the screens.
@@ -125,17 +125,18 @@ impl Session {
         text: Option<&str>,
         sink: &Subscriber,
     ) -> Result<(), Failure> {
-        let named = name.map(|name| self.pick(cx, Some(name), None).map(|it| it.call)).transpose();
+        let named =
+            name.map(|name| self.pick(cx, Some(name), None).map(|it| it.branch_id)).transpose();
         let chosen = self.sound.as_ref().and_then(|sound| sound.talk().selected());
         let first = named.as_ref().ok().and_then(|named| named.or(chosen));
-        for (call, note) in self.raise_alert(cx, first, (false, text))? {
-            if call == NOWHERE {
+        for (branch_id, note) in self.raise_alert(cx, first, (false, text))? {
+            if branch_id == NOWHERE {
                 let problem = "this peer is in no call, so nobody has its alert yet. It goes to the first that it joins";
                 return Err(Reason::NotPossible.because(problem));
             }
-            self.wait_for(call, &note, note.id(), Change::Came, sink);
-            if !cx.peer.has_consent(call) {
-                self.once_saved(note.id(), Some(self.delivered(cx, call, note.id())), sink);
+            self.wait_for(branch_id, &note, note.id(), Change::Came, sink);
+            if !cx.peer.has_consent(branch_id) {
+                self.once_saved(note.id(), Some(self.delivered(cx, branch_id, note.id())), sink);
             }
         }
         named.map(drop).map_err(|it| {
@@ -148,13 +149,13 @@ impl Session {
         &self,
         cx: &mut Context,
         name: Option<String>,
-    ) -> Result<Vec<CallId>, Failure> {
+    ) -> Result<Vec<BranchId>, Failure> {
         let shown = self.calls.iter().filter(|(_, call)| call.is_shown()).map(|(id, _)| *id);
         let shown = Vec::from_iter(shown);
         if name.is_none() && !shown.is_empty() {
             Ok(shown)
         } else {
-            Ok(vec![self.pick(cx, name, None)?.call])
+            Ok(vec![self.pick(cx, name, None)?.branch_id])
         }
     }
 
@@ -165,22 +166,24 @@ impl Session {
         name: Option<String>,
         id: Option<&str>,
         test: impl Fn(&Held) -> bool,
-    ) -> Result<Vec<(CallId, Arc<Note>)>, Failure> {
+    ) -> Result<Vec<(BranchId, Arc<Note>)>, Failure> {
         let is_named = |held: &Held| id.is_none_or(|id| held.note.id().to_string() == id);
         let mut found = Vec::new();
-        let mut calls = self.ended_calls(cx);
-        calls.retain(|call| name.as_ref().is_none_or(|name| *name == call.to_string()));
+        let mut branch_ids = self.ended_calls(cx);
+        branch_ids
+            .retain(|branch_id| name.as_ref().is_none_or(|name| *name == branch_id.to_string()));
         match self.meant(cx, name) {
             Ok(meant) => {
-                calls.retain(|it| !meant.contains(it));
-                calls.extend(meant)
+                branch_ids.retain(|it| !meant.contains(it));
+                branch_ids.extend(meant)
             }
-            Err(failure) if calls.is_empty() => return Err(failure),
+            Err(failure) if branch_ids.is_empty() => return Err(failure),
             Err(_) => {}
         }
-        for call in calls {
-            let notes = cx.peer.board().notes(call.origin()).filter(|it| is_named(it) && test(it));
-            found.extend(notes.map(|held| (call, held.note.clone())));
+        for branch_id in branch_ids {
+            let notes =
+                cx.peer.board().notes(branch_id.call_id()).filter(|it| is_named(it) && test(it));
+            found.extend(notes.map(|held| (branch_id, held.note.clone())));
         }
         Ok(found)
     }
@@ -192,9 +195,9 @@ impl Session {
         body: Body,
         sink: &Subscriber,
     ) -> Result<(), Failure> {
-        let call = self.pick(cx, name, None)?.call;
-        let note = cx.peer.write_note(cx.now, call, (body, self.stamp()), None)?;
-        self.wait_for(call, &note, note.id(), Change::Came, sink);
+        let branch_id = self.pick(cx, name, None)?.branch_id;
+        let note = cx.peer.write_note(cx.now, branch_id, (body, self.stamp()), None)?;
+        self.wait_for(branch_id, &note, note.id(), Change::Came, sink);
         Ok(())
     }
 
@@ -211,23 +214,23 @@ impl Session {
         own.extend(
             self.find(cx, None, None, is_own)?
                 .into_iter()
-                .filter(|(_, it)| self.shown_call(it.origin).is_none()),
+                .filter(|(_, it)| self.shown_call(it.call_id).is_none()),
         );
-        own.sort_by_key(|(call, _)| *call);
-        own.dedup_by_key(|(call, _)| *call);
+        own.sort_by_key(|(branch_id, _)| *branch_id);
+        own.dedup_by_key(|(branch_id, _)| *branch_id);
         if own.is_empty() {
             return Err(Reason::NotPossible.because(format!("this device has no {}", word(&like))));
         }
-        while let Some((call, note)) = own.pop().or_else(|| {
+        while let Some((branch_id, note)) = own.pop().or_else(|| {
             let twin = cx.peer.board().cancelled_elsewhere(self.device).pop()?;
-            let last = cx.peer.board().title(twin.origin).map(|it| it.0);
-            Some((self.shown_call(twin.origin).or(last)?, twin))
+            let last = cx.peer.board().title(twin.call_id).map(|it| it.0);
+            Some((self.shown_call(twin.call_id).or(last)?, twin))
         }) {
-            let end = self.withdraw_in(cx, call, &like)?;
+            let end = self.withdraw_in(cx, branch_id, &like)?;
             if matches!(like, Body::Alert(_)) {
-                self.warn_of_cancel(cx, call, sink);
+                self.warn_of_cancel(cx, branch_id, sink);
             }
-            self.wait_for(call, &note, end.id(), Change::Over, sink);
+            self.wait_for(branch_id, &note, end.id(), Change::Over, sink);
         }
         Ok(())
     }
@@ -248,10 +251,10 @@ impl Session {
             let problem = format!("no {}{or_order} waits for an answer", word(&like));
             return Err(Reason::NotPossible.because(problem));
         }
-        for (call, note) in open {
+        for (branch_id, note) in open {
             cx.peer.answer_note(cx.now, note.id());
             let name = self.name.clone();
-            self.wait_for(call, &note, note.id(), Change::Answered(self.device, &name), sink);
+            self.wait_for(branch_id, &note, note.id(), Change::Answered(self.device, &name), sink);
         }
         Ok(())
     }
@@ -298,18 +301,21 @@ impl Session {
     ) -> Result<(), Failure> {
         let is_ours =
             |it: &Held| matches!(it.note.body, Body::Text(_)) && it.note.author == self.device;
-        let name =
-            if id.is_some() { name } else { Some(self.pick(cx, name, None)?.call.to_string()) };
-        let (call, note) =
+        let name = if id.is_some() {
+            name
+        } else {
+            Some(self.pick(cx, name, None)?.branch_id.to_string())
+        };
+        let (branch_id, note) =
             self.find(cx, name, id.as_deref(), is_ours)?.pop().ok_or(NoteError::NoSuchNote)?;
-        cx.peer.send_text_again(cx.now, call, note.id())?;
-        self.wait_for(call, &note, note.id(), Change::Came, &sink);
+        cx.peer.send_text_again(cx.now, branch_id, note.id())?;
+        self.wait_for(branch_id, &note, note.id(), Change::Came, &sink);
         Ok(())
     }
 
     /// Whether its author has no seat, and so cannot end it.
     pub(in crate::session) fn has_gone(&self, note: &Note) -> bool {
-        let people = self.shown_call(note.origin).and(self.notes.people.get(&note.origin));
+        let people = self.shown_call(note.call_id).and(self.notes.people.get(&note.call_id));
         let view = people.and_then(|people| people.view());
         note.author != self.device && view.is_none_or(|view| view.seat(&note.author).is_none())
     }

@@ -59,8 +59,9 @@ impl People {
             person.name.clone_from(&seat.name);
         }
         // The records of its branches have the callsigns of those who were lost before this run.
-        let branches = cx.peer.newest_views().map(|it| it.call());
-        let branches = Vec::from_iter(branches.filter(|it| it.origin() == status.call.origin()));
+        let branches = cx.peer.newest_views().map(|it| it.branch_id());
+        let branches =
+            Vec::from_iter(branches.filter(|it| it.call_id() == status.branch_id.call_id()));
         let seated = view.iter().flat_map(|view| &view.seats).map(|it| (&it.device, &it.name));
         let dropped = view.iter().flat_map(|view| &view.absent).filter(|it| it.dropped);
         for (device, name) in seated.chain(dropped.map(|it| (&it.device, &it.name))) {
@@ -73,12 +74,12 @@ impl People {
         }
         self.view = view.cloned().or(self.view.take());
         self.since = self.since.or(view.map(|_| cx.now));
-        for card in cx.peer.verified(status.call) {
+        for card in cx.peer.verified(status.branch_id) {
             self.known
                 .entry(card.device)
                 .and_modify(|it| it.callsign = Some(card.callsign.clone()));
         }
-        for device in cx.peer.guests(status.call) {
+        for device in cx.peer.guests(status.branch_id) {
             self.known.entry(device).and_modify(|it| it.is_guest = true);
         }
         let mut in_touch = status.in_touch.clone();
@@ -90,7 +91,7 @@ impl People {
         let mut phoneless =
             Vec::from_iter(seats.filter(|it| it.kind.holder().is_some()).map(|it| it.device));
         if !phoneless.is_empty() {
-            let listeners = cx.peer.listeners(cx.now, status.call);
+            let listeners = cx.peer.listeners(cx.now, status.branch_id);
             phoneless.retain(|it| !listeners.contains_key(it));
         }
         let contact = (cx.now >= self.dazed_until).then_some((cx.now, date));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{Body, CallId, Context, Note, NoteId, Time};
+use muster_node::{Body, BranchId, Context, Note, NoteId, Time};
 
 use super::news::Change;
 use crate::failure::Reason;
@@ -19,21 +19,22 @@ pub(super) struct NoteWaiter {
     /// What it is told once that is so.
     reports: Option<Vec<Report>>,
     /// A text's then waits for its receipts, until this time.
-    counts: Option<(CallId, Time)>,
+    counts: Option<(BranchId, Time)>,
 }
 
 impl Session {
     /// Has `sink` told of a `change` of `note`, once the note of this `id` is saved.
     pub(super) fn wait_for(
         &mut self,
-        call: CallId,
+        branch_id: BranchId,
         note: &Note,
         id: NoteId,
         change: Change,
         sink: &Subscriber,
     ) {
-        let report = self.report_of(call, note, change);
-        let counts = matches!(report, Some(Report::Text(_))).then_some((call, Time::default()));
+        let report = self.report_of(branch_id, note, change);
+        let counts =
+            matches!(report, Some(Report::Text(_))).then_some((branch_id, Time::default()));
         let reports = Some(Vec::from_iter(report));
         self.notes.waiters.push(NoteWaiter { id, sink: sink.clone(), reports, counts });
     }
@@ -76,10 +77,10 @@ impl Session {
         self.next_review = Some(cx.now);
     }
 
-    pub(super) fn handle_count(&mut self, cx: &Context, call: CallId, id: NoteId) {
+    pub(super) fn handle_count(&mut self, cx: &Context, branch_id: BranchId, id: NoteId) {
         let body = cx.peer.board().get(id).map(|held| &held.note.body);
         if let Some(Body::Text(_) | Body::Alert(_) | Body::RollCall) = body {
-            self.audience.announce(self.delivered(cx, call, id));
+            self.audience.announce(self.delivered(cx, branch_id, id));
             self.release_texts(cx);
         }
     }
@@ -88,11 +89,13 @@ impl Session {
     pub(super) fn release_texts(&mut self, cx: &Context) -> Option<Time> {
         let mut waiters = std::mem::take(&mut self.notes.waiters);
         waiters.retain_mut(|waiter| {
-            let (None, Some((call, until))) = (&waiter.reports, waiter.counts) else { return true };
+            let (None, Some((branch_id, until))) = (&waiter.reports, waiter.counts) else {
+                return true;
+            };
             let is_done = cx.now >= until
                 || cx.peer.board().get(waiter.id).is_none_or(|it| it.waiting().next().is_none());
             if is_done {
-                waiter.sink.send(self.delivered(cx, call, waiter.id));
+                waiter.sink.send(self.delivered(cx, branch_id, waiter.id));
             }
             !is_done
         });
@@ -101,11 +104,11 @@ impl Session {
         saved.filter_map(|waiter| Some(waiter.counts?.1)).min()
     }
 
-    pub(super) fn delivered(&self, cx: &Context, call: CallId, id: NoteId) -> Report {
-        let name = &|device: &_, said: Option<&_>| self.somebody(call.origin(), device, said);
+    pub(super) fn delivered(&self, cx: &Context, branch_id: BranchId, id: NoteId) -> Report {
+        let name = &|device: &_, said: Option<&_>| self.somebody(branch_id.call_id(), device, said);
         let count =
             cx.peer.board().get(id).map(|held| self.count(cx, held, name)).unwrap_or_default();
-        Report::Delivered { count, id: id.to_string(), call: call.to_string() }
+        Report::Delivered { count, id: id.to_string(), call: branch_id.to_string() }
     }
 
     fn refusal(&self, cx: &Context) -> String {

@@ -31,14 +31,14 @@ impl Session {
             let Some(held) = board.all().find(|it| it.note.id().to_string() == id) else {
                 continue;
             };
-            let (note, origin) = (&held.note, held.note.origin);
+            let (note, call_id) = (&held.note, held.note.call_id);
             let change = match board.ending(note.id()) {
                 _ if held.stands() => Change::Came,
                 Some(ending) if ending.last == note.id() => Change::Over,
                 _ => continue,
             };
-            if let Some(call) = self.call_of(origin).or(board.title(origin).map(|it| it.0))
-                && let Some(Report::Alert(mut alert)) = self.report_of(call, note, change)
+            if let Some(branch_id) = self.call_of(call_id).or(board.title(call_id).map(|it| it.0))
+                && let Some(Report::Alert(mut alert)) = self.report_of(branch_id, note, change)
             {
                 alert.again = true;
                 self.audience.announce(Report::Alert(alert));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::{Context, DeviceId, Held, Origin, RollLine, Sighting};
+use muster_node::{CallId, Context, DeviceId, Held, RollLine, Sighting};
 
 use super::state::Namer;
 use crate::report::Unanswered;
@@ -15,7 +15,7 @@ impl Session {
         let rolls = cx.peer.board().all_standing().filter(|it| it.note.author == self.device);
         let sightings = |held: &Held| {
             let sight = |(device, line): (&DeviceId, _)| {
-                (*device, self.sighting(held.note.origin, device, Some(line)))
+                (*device, self.sighting(held.note.call_id, device, Some(line)))
             };
             let missing = held.roll().iter().filter(|(device, _)| !has_answered(held, device));
             (held.note.id(), BTreeMap::from_iter(missing.map(sight)))
@@ -27,15 +27,15 @@ impl Session {
 
     /// Those out of touch come first.
     pub(super) fn unanswered(&self, cx: &Context, held: &Held, name: Namer) -> Vec<Unanswered> {
-        let origin = held.note.origin;
-        let people = self.notes.people.get(&origin);
+        let call_id = held.note.call_id;
+        let people = self.notes.people.get(&call_id);
         let seated = people.iter().flat_map(|it| it.persons()).map(|device| (device, None));
         let all = BTreeMap::from_iter(
             seated.chain(held.roll().iter().map(|(device, line)| (device, Some(line)))),
         );
         let age = |then: i64| u32::try_from(self.stamp().saturating_sub(then)).unwrap_or(0);
         let line = |(device, line): (&DeviceId, Option<&RollLine>)| {
-            let Sighting { callsign, contact, position } = self.sighting(origin, device, line);
+            let Sighting { callsign, contact, position } = self.sighting(call_id, device, line);
             let mut who = name(device, line.map(|it| &it.name));
             let callsign = callsign.filter(|_| !cx.peer.notices().revokes(device));
             callsign.iter().for_each(|callsign| who.subject = format!("{} ({callsign})", who.name));
@@ -48,7 +48,7 @@ impl Session {
                 last_contact: people
                     .and_then(|it| it.last_contact(cx.now, device))
                     .or(contact.map(|then| age(then).into())),
-                position: self.standby.positions.of(cx.now, origin, device).or(kept),
+                position: self.standby.positions.of(cx.now, call_id, device).or(kept),
             }
         };
         let missing =
@@ -60,9 +60,9 @@ impl Session {
     }
 
     /// What this run knows, or else what the roll has kept.
-    fn sighting(&self, origin: Origin, device: &DeviceId, line: Option<&RollLine>) -> Sighting {
+    fn sighting(&self, call_id: CallId, device: &DeviceId, line: Option<&RollLine>) -> Sighting {
         let (people, kept) = (
-            self.notes.people.get(&origin),
+            self.notes.people.get(&call_id),
             line.map(|it| it.sighting.clone()).unwrap_or_default(),
         );
         let is_away = people.is_none_or(|it| !it.is_present(device));
@@ -72,7 +72,7 @@ impl Session {
                 .and_then(|it| it.contact_date(device))
                 .or(kept.contact)
                 .filter(|_| is_away),
-            position: self.standby.positions.dated(origin, device).or(kept.position),
+            position: self.standby.positions.dated(call_id, device).or(kept.position),
         }
     }
 }

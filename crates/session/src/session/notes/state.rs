@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use muster_node::{Body, CallId, Context, DeviceId, Held, Name};
+use muster_node::{Body, BranchId, Context, DeviceId, Held, Name};
 
 use super::{People, time_of};
 use crate::report::{CallNotes, Count, MissedTalk, NotesState, Somebody, StandingState, TextState};
@@ -20,17 +20,17 @@ const LATELY: Duration = Duration::from_secs(15 * 60);
 pub(in crate::session) type Namer<'a> = &'a dyn Fn(&DeviceId, Option<&Name>) -> Somebody;
 
 impl Session {
-    pub(in crate::session) fn notes_state(&self, cx: &Context, call: CallId) -> NotesState {
-        let origin = call.origin();
+    pub(in crate::session) fn notes_state(&self, cx: &Context, branch_id: BranchId) -> NotesState {
+        let call_id = branch_id.call_id();
         let named = RefCell::new(BTreeMap::new());
         let name = &|device: &DeviceId, said: Option<&Name>| -> Somebody {
-            let new = || self.somebody(origin, device, said);
+            let new = || self.somebody(call_id, device, said);
             named.borrow_mut().entry((*device, said.is_some())).or_insert_with(new).clone()
         };
         let mut state = NotesState {
-            transmissions: self.transmissions.latest(call, self.device, name),
-            replaying: self.transmissions.replaying(origin),
-            positions: self.standby.positions.reports(origin, name),
+            transmissions: self.transmissions.latest(branch_id, self.device, name),
+            replaying: self.transmissions.replaying(call_id),
+            positions: self.standby.positions.reports(call_id, name),
             ..NotesState::default()
         };
         // Its own alert stays, so that it can be cancelled.
@@ -41,7 +41,7 @@ impl Session {
             state = NotesState::default();
         }
         let mut texts = Vec::new();
-        for held in cx.peer.board().notes(origin).rev().filter(is_open) {
+        for held in cx.peer.board().notes(call_id).rev().filter(is_open) {
             let (note, is_mine) = (&held.note, held.note.author == self.device);
             let is_shown = held.stands() && !(held.is_cleared() && self.has_gone(note));
             match note.body {
@@ -71,10 +71,10 @@ impl Session {
     }
 
     /// The calls that the person is no longer in, and of which the device has notes.
-    pub(super) fn ended_calls(&self, cx: &Context) -> Vec<CallId> {
+    pub(super) fn ended_calls(&self, cx: &Context) -> Vec<BranchId> {
         titled(cx)
-            .map(|(call, _)| *call)
-            .filter(|call| self.shown_call(call.origin()).is_none())
+            .map(|(branch_id, _)| *branch_id)
+            .filter(|branch_id| self.shown_call(branch_id.call_id()).is_none())
             .collect()
     }
 
@@ -82,36 +82,36 @@ impl Session {
     pub(in crate::session) fn notes_besides(
         &self,
         cx: &Context,
-        listed: &[CallId],
+        listed: &[BranchId],
     ) -> Vec<CallNotes> {
-        let has_own_alert = |call: &CallId| {
+        let has_own_alert = |branch_id: &BranchId| {
             cx.peer
                 .board()
-                .notes(call.origin())
+                .notes(branch_id.call_id())
                 .any(|it| it.is_standing_alert() && it.note.author == self.device)
         };
         let is_carried_on =
             self.calls.iter().any(|(id, call)| call.is_shown() && has_own_alert(id));
-        let others =
-            titled(cx).filter(|(call, _)| listed.iter().all(|it| it.origin() != call.origin()));
-        let notes = |(last, title): &(CallId, String)| {
-            let shown = self.shown_call(last.origin());
-            let (call, has_ended) = (shown.unwrap_or(*last), shown.is_none());
+        let others = titled(cx)
+            .filter(|(branch_id, _)| listed.iter().all(|it| it.call_id() != branch_id.call_id()));
+        let notes = |(last, title): &(BranchId, String)| {
+            let shown = self.shown_call(last.call_id());
+            let (branch_id, has_ended) = (shown.unwrap_or(*last), shown.is_none());
             let waits = |it: &Held| match (it.note.author == self.device, &it.note.body) {
                 (false, Body::Text(_)) => !it.is_answered(),
                 (true, Body::Text(_)) => it.got().is_empty() && !it.is_cleared(),
                 _ => it.stands() && !it.is_cleared(),
             };
-            cx.peer.board().notes(call.origin()).find(|it| waits(it))?;
+            cx.peer.board().notes(branch_id.call_id()).find(|it| waits(it))?;
             let NotesState { mut alerts, mut roll_calls, mut texts, .. } =
-                self.notes_state(cx, call);
+                self.notes_state(cx, branch_id);
             alerts.retain(|it| !(it.mine && has_ended && is_carried_on));
             roll_calls.retain(|_| !has_ended);
             texts.retain(|it| !it.read || it.is_pressing);
             let is_empty = alerts.is_empty() && roll_calls.is_empty() && texts.is_empty();
             let notes = NotesState { alerts, roll_calls, texts, ..NotesState::default() };
             (!is_empty).then(|| CallNotes {
-                call: call.to_string(),
+                call: branch_id.to_string(),
                 call_name: title.clone(),
                 notes,
             })
@@ -121,9 +121,9 @@ impl Session {
 
     /// No count is whole without those who had dropped out, or those from whom an alert is withheld.
     pub(super) fn count(&self, cx: &Context, held: &Held, name: Namer) -> Count {
-        let origin = held.note.origin;
+        let call_id = held.note.call_id;
         let is_withheld =
-            held.stands() && self.shown_call(origin).is_some_and(|it| !cx.peer.has_consent(it));
+            held.stands() && self.shown_call(call_id).is_some_and(|it| !cx.peer.has_consent(it));
         let withheld = Vec::from_iter(self.away(held).filter(|_| is_withheld));
         let dropped = held.absent().filter(|(device, _)| !withheld.contains(device));
         let dropped =
@@ -135,13 +135,13 @@ impl Session {
             dropped,
             withheld: withheld.into_iter().map(|it| name(it, None).subject).collect(),
             not_yet: held.waiting().take(MAX_NAMES).map(|it| name(it, None).subject).collect(),
-            lacks_carrier: self.shown_call(origin).is_some_and(|it| self.lacks_carrier(cx, it)),
+            lacks_carrier: self.shown_call(call_id).is_some_and(|it| self.lacks_carrier(cx, it)),
         }
     }
 
     /// The members to whom this device's note is not on its way.
     fn away<'a>(&'a self, held: &'a Held) -> impl Iterator<Item = &'a DeviceId> {
-        let view = self.notes.people.get(&held.note.origin).and_then(People::view);
+        let view = self.notes.people.get(&held.note.call_id).and_then(People::view);
         let seated = view.into_iter().flat_map(|view| &view.seats).map(|seat| &seat.device);
         seated.filter(|it| {
             held.note.author == self.device && **it != self.device && !held.is_meant_for(it)
@@ -164,7 +164,7 @@ impl Session {
             saved: held.is_saved(),
             answered: held.is_answered(),
             sender_gone: self.has_gone(note),
-            reader_gone: !mine && self.shown_call(note.origin).is_none(),
+            reader_gone: !mine && self.shown_call(note.call_id).is_none(),
             count: mine.then(|| self.count(cx, held, name)),
             answered_by: held.answers().iter().map(|(by, said)| name(by, Some(said))).collect(),
             unanswered: if mine { self.unanswered(cx, held, name) } else { Vec::new() },
@@ -173,13 +173,13 @@ impl Session {
 
     fn text_state(&self, cx: &Context, held: &Held, text: &str, name: Namer) -> TextState {
         let (note, mine) = (&held.note, held.note.author == self.device);
-        let people = self.notes.people.get(&note.origin);
+        let people = self.notes.people.get(&note.call_id);
         let is_near = |device: &DeviceId| {
             people.is_some_and(|it| {
                 it.is_in_touch(device) || it.lost_at(device).is_some_and(|at| cx.now - at < LATELY)
             })
         };
-        let is_lacked = match self.shown_call(note.origin) {
+        let is_lacked = match self.shown_call(note.call_id) {
             Some(_) => held.absent().any(|(device, _)| is_near(device)),
             None => held.got().is_empty() && !held.owed().is_empty(),
         };
@@ -199,9 +199,9 @@ impl Session {
 }
 
 /// The last id and title of each call that has notes.
-fn titled<'a>(cx: &'a Context) -> impl Iterator<Item = &'a (CallId, String)> {
+fn titled<'a>(cx: &'a Context) -> impl Iterator<Item = &'a (BranchId, String)> {
     let board = cx.peer.board();
-    BTreeSet::from_iter(board.all().map(|it| it.note.origin))
+    BTreeSet::from_iter(board.all().map(|it| it.note.call_id))
         .into_iter()
         .filter_map(|it| board.title(it))
 }

@@ -2,7 +2,7 @@
 
 use html_escape::{encode_double_quoted_attribute as attribute, encode_text};
 use jiff::{SignedDuration, Timestamp};
-use muster_node::{DeviceId, Origin, Position};
+use muster_node::{CallId, DeviceId, Position};
 
 use crate::ports::{MARKER_LIFE, Marker};
 
@@ -15,7 +15,7 @@ const OLD: u32 = 10;
 
 pub fn event(
     marker: Marker,
-    (device, origin): (&DeviceId, Origin),
+    (device, call_id): (&DeviceId, CallId),
     callsign: &str,
     call: &str,
     position: Option<Position>,
@@ -23,7 +23,7 @@ pub fn event(
 ) -> String {
     let uid = format!("muster-{device:.16}");
     // A person's alert in one call may stand while that in another is cancelled.
-    let alert = format!("{uid}-{origin}-9-1-1");
+    let alert = format!("{uid}-{call_id}-9-1-1");
     let age = SignedDuration::from_secs(position.map_or(0, |it| it.age.into()));
     let (position, call) = match position {
         Some(old) if old.age >= OLD => (
@@ -69,8 +69,8 @@ pub fn event(
 mod tests {
     use super::*;
 
-    fn in_call(call: u8) -> (&'static DeviceId, Origin) {
-        (&DeviceId([1; 32]), muster_node::CallId([call; 16]).origin())
+    fn in_call(call: u8) -> (&'static DeviceId, CallId) {
+        (&DeviceId([1; 32]), muster_node::BranchId([call; 16]).call_id())
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use muster_node::{
-    Body, CallId, CallStatus, Context, DeviceId, FRAME_PERIOD, Frame, Kind, Origin, Time,
+    Body, BranchId, CallId, CallStatus, Context, DeviceId, FRAME_PERIOD, Frame, Kind, Time,
 };
 
 use super::reach::LOOK;
@@ -22,20 +22,25 @@ const PRESENT: Duration = Duration::from_millis(900);
 pub const ASKED_FOR: Duration = Duration::from_secs(5);
 
 /// How often and for how long we have spoken that each member has yet to be told of, and when last.
-pub(super) type Debts = BTreeMap<(Origin, DeviceId), (u32, Duration, Time)>;
+pub(super) type Debts = BTreeMap<(CallId, DeviceId), (u32, Duration, Time)>;
 
 impl Transmissions {
     /// Those who say that they are losing the latest talk of `me`, though they get its frames.
-    pub fn losers(&self, now: Time, call: CallId, me: DeviceId) -> impl Iterator<Item = &DeviceId> {
-        let own = self.last.get(&(call.origin(), me)).and_then(|it| self.all.get(it));
+    pub fn losers(
+        &self,
+        now: Time,
+        branch_id: BranchId,
+        me: DeviceId,
+    ) -> impl Iterator<Item = &DeviceId> {
+        let own = self.last.get(&(branch_id.call_id(), me)).and_then(|it| self.all.get(it));
         let reach = own.into_iter().flat_map(|it| &it.reach);
         reach.flat_map(move |it| it.losers(move |at| now - at < 3 * TOLD_EVERY))
     }
 
     /// Who got what this device said in that time.
-    pub fn press(&self, origin: Origin, during: RangeInclusive<Time>) -> Press {
+    pub fn press(&self, call_id: CallId, during: RangeInclusive<Time>) -> Press {
         let (began, ended) = during.into_inner();
-        let own = self.all.values().filter(|it| it.origin == origin);
+        let own = self.all.values().filter(|it| it.call_id == call_id);
         let own = own.filter(|it| began <= it.last && it.began <= ended).flat_map(|it| &it.reach);
         if !own.clone().all(|it| it.is_known()) {
             return Press::Unsettled;
@@ -57,7 +62,7 @@ impl Session {
     pub(in crate::session) fn keep_own_frame(
         &mut self,
         cx: &Context,
-        call: CallId,
+        branch_id: BranchId,
         frame: &Frame,
         is_on_air: bool,
     ) {
@@ -68,10 +73,11 @@ impl Session {
         if !self.is_gateway() {
             self.stop_replay();
         }
-        let is_urgent = self.calls.get(&call).is_some_and(|call| call.urgent_until.is_some());
+        let is_urgent = self.calls.get(&branch_id).is_some_and(|call| call.urgent_until.is_some());
         let is_late =
-            self.calls.of_mut(call.origin()).is_some_and(|it| it.watch.handle_frame(cx.now));
-        let transmission = self.transmissions.keep((cx.now, &*self.host), call, self.device, frame);
+            self.calls.of_mut(branch_id.call_id()).is_some_and(|it| it.watch.handle_frame(cx.now));
+        let transmission =
+            self.transmissions.keep((cx.now, &*self.host), branch_id, self.device, frame);
         transmission.is_urgent |= is_urgent;
         if transmission.reach.is_none() {
             self.next_review = self.next_review.map(|_| cx.now);
@@ -81,10 +87,10 @@ impl Session {
         is_late.then(|| reach.handle_frame(false));
     }
 
-    /// Words of a press were lost after its latest frame, which went to `call` and perhaps to others.
-    pub fn handle_unsent(&mut self, cx: &Context, call: CallId) {
+    /// Words of a press were lost after its latest frame, which went to `branch_id` and perhaps to others.
+    pub fn handle_unsent(&mut self, cx: &Context, branch_id: BranchId) {
         let Transmissions { all, last, .. } = &mut self.transmissions;
-        let own = last.get(&(call.origin(), self.device)).and_then(|it| all.get(it));
+        let own = last.get(&(branch_id.call_id(), self.device)).and_then(|it| all.get(it));
         let Some(frame) = own.and_then(|it| it.clip.numbers().last()) else { return };
         for it in all.values_mut() {
             if it.clip.numbers().last() == Some(frame) {
@@ -102,14 +108,14 @@ impl Session {
     ) -> Option<Time> {
         self.transmissions.expire(cx.now);
         let mut due = self.transmissions.all.first_key_value().map(|(_, it)| it.last + KEPT_FOR);
-        for call in statuses.iter().map(|status| status.call) {
-            let Some(people) = self.notes.people.get(&call.origin()) else { continue };
+        for branch_id in statuses.iter().map(|status| status.branch_id) {
+            let Some(people) = self.notes.people.get(&branch_id.call_id()) else { continue };
             let Transmissions { all, debts, .. } = &mut self.transmissions;
             let mut missed = Vec::new();
-            let lost = self.sound.as_ref().map(|_| cx.peer.ask_who_missed(cx.now, call));
-            let waiting = cx.peer.take_waiting(call);
+            let lost = self.sound.as_ref().map(|_| cx.peer.ask_who_missed(cx.now, branch_id));
+            let waiting = cx.peer.take_waiting(branch_id);
             let has_word = !waiting.is_empty() || lost.iter().any(|it| !it.is_empty());
-            for (number, it) in all.iter_mut().filter(|(_, it)| it.origin == call.origin()) {
+            for (number, it) in all.iter_mut().filter(|(_, it)| it.call_id == branch_id.call_id()) {
                 let (length, is_asked_about) = (it.length(), cx.now - it.last < ASKED_FOR);
                 let Some(reach) =
                     it.reach.as_mut().filter(|it| has_word || is_asked_about || !it.is_at_rest())
@@ -121,7 +127,7 @@ impl Session {
                 let waiting = waiting.iter().filter(|(_, frame)| has(frame));
                 waiting.for_each(|(gateway, _)| reach.handle_waiting(cx.now, *gateway));
                 let was_settled = reach.is_settled();
-                reach.follow(cx, (call, people), first..end, it.last);
+                reach.follow(cx, (branch_id, people), first..end, it.last);
                 for (device, frame) in lost.iter().flatten().filter(|(_, frame)| has(frame)) {
                     let age = FRAME_PERIOD * end.saturating_sub(*frame) + (cx.now - it.last);
                     let is_present = age < PRESENT && !reach.receipts.name(device, *frame);
@@ -142,17 +148,17 @@ impl Session {
                 for device in
                     reach.unaware().filter(|device| !(is_radio(device) && is_radio(&it.speaker)))
                 {
-                    let (times, all, at) = debts.entry((it.origin, *device)).or_default();
+                    let (times, all, at) = debts.entry((it.call_id, *device)).or_default();
                     (*times, *all, *at) = (*times + 1, *all + length, cx.now);
                 }
             }
             for report in
-                Vec::from_iter(missed.into_iter().filter_map(|it| self.transmission(call, it)))
+                Vec::from_iter(missed.into_iter().filter_map(|it| self.transmission(branch_id, it)))
             {
                 self.audience.announce(Report::NotHeard(report));
             }
-            self.tell_returners(cx, call);
-            let messages = self.review_messages(cx, call, &lost.unwrap_or_default(), &waiting);
+            self.tell_returners(cx, branch_id);
+            let messages = self.review_messages(cx, branch_id, &lost.unwrap_or_default(), &waiting);
             due = due.into_iter().chain(messages).min();
         }
         self.transmissions.debts.retain(|_, (.., at)| cx.now - *at < KEPT_FOR);
@@ -161,10 +167,10 @@ impl Session {
     }
 
     /// Those who have missed the same share one note. It says only that we spoke.
-    fn tell_returners(&mut self, cx: &mut Context, call: CallId) {
-        let Some(people) = self.notes.people.get(&call.origin()) else { return };
-        let is_back = |(origin, device): &(Origin, DeviceId)| {
-            *origin == call.origin()
+    fn tell_returners(&mut self, cx: &mut Context, branch_id: BranchId) {
+        let Some(people) = self.notes.people.get(&branch_id.call_id()) else { return };
+        let is_back = |(call_id, device): &(CallId, DeviceId)| {
+            *call_id == branch_id.call_id()
                 && people.is_present(device)
                 && people.view().is_some_and(|view| view.seat(device).is_some())
         };
@@ -175,10 +181,10 @@ impl Session {
         }
         for ((times, seconds), devices) in groups {
             let note = (Body::Missed { times, seconds }, self.stamp());
-            if cx.peer.write_note(cx.now, call, note, Some(&devices)).is_ok() {
-                devices
-                    .iter()
-                    .for_each(|it| _ = self.transmissions.debts.remove(&(call.origin(), *it)));
+            if cx.peer.write_note(cx.now, branch_id, note, Some(&devices)).is_ok() {
+                devices.iter().for_each(|it| {
+                    _ = self.transmissions.debts.remove(&(branch_id.call_id(), *it))
+                });
             }
         }
     }
@@ -197,10 +203,10 @@ impl Session {
         let missed = self.choose_clip(cx, name, number, |it| {
             it.last >= ended_at && it.missed_by().next().is_some()
         });
-        let (call, number, clip) = missed.unwrap_or(own);
+        let (branch_id, number, clip) = missed.unwrap_or(own);
         self.transmissions.let_be(number);
         let say = move |session: &mut Self, cx: &mut Context, message| {
-            let call = session.call_of(call.origin()).unwrap_or(call).to_string();
+            let call = session.call_of(branch_id.call_id()).unwrap_or(branch_id).to_string();
             if let Err(failure) =
                 session.serve(cx, ControlRequest::Say { call, message }, sink.clone())
             {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use muster_node::{CallId, Context, DeviceId, Incarnation, RECEIPTS_UP_TO, Time, Unable};
+use muster_node::{BranchId, Context, DeviceId, Incarnation, RECEIPTS_UP_TO, Time, Unable};
 
 use super::KEPT_FOR;
 use super::receipts::Receipts;
@@ -47,7 +47,7 @@ pub struct Reach {
 #[derive(Default)]
 struct Account {
     /// The seat in which it was last seen.
-    seat: Option<(CallId, Incarnation)>,
+    seat: Option<(BranchId, Incarnation)>,
     /// Whether it had a seat or listened, at any look.
     is_counted: bool,
     has_listened: bool,
@@ -177,19 +177,19 @@ impl Reach {
     pub fn follow(
         &mut self,
         cx: &Context,
-        (call, people): (CallId, &People),
+        (branch_id, people): (BranchId, &People),
         frames: Range<u32>,
         last: Time,
     ) -> Vec<Lapse> {
         let mut lapses = Vec::new();
         if !self.is_closed {
-            self.receipts.follow(frames, cx.peer.stretches(call));
+            self.receipts.follow(frames, cx.peer.stretches(branch_id));
         }
         if self.next_look().is_none_or(|due| cx.now >= due) {
             let is_recent = self.looked_at.is_none_or(|at| at < last + HINDSIGHT);
             if is_recent || !self.waits_at.is_empty() {
                 let is_talking = self.looked_at.is_none() || cx.now - last < LOOK;
-                lapses = self.look(cx, call, people, is_talking, is_recent);
+                lapses = self.look(cx, branch_id, people, is_talking, is_recent);
             }
             self.waits_at.retain(|_, at| cx.now - *at < AIRED);
             self.looked_at = Some(cx.now);
@@ -213,16 +213,16 @@ impl Reach {
     fn look(
         &mut self,
         cx: &Context,
-        call: CallId,
+        branch_id: BranchId,
         people: &People,
         is_talking: bool,
         is_recent: bool,
     ) -> Vec<Lapse> {
         let (me, is_first) = (cx.peer.device(), self.looked_at.is_none());
         let Some(view) = people.view() else { return Vec::new() };
-        let audience = cx.peer.audience(cx.now, call);
+        let audience = cx.peer.audience(cx.now, branch_id);
         let listens = |it: &DeviceId| audience.get(it) == Some(&None);
-        let restarted = cx.peer.restarted_since(call, *self.since.get_or_insert(cx.now));
+        let restarted = cx.peer.restarted_since(branch_id, *self.since.get_or_insert(cx.now));
         let gone = self.waits_at.keys().filter(|it| view.seat(it).is_none());
         let lapse =
             |it: &_| Lapse { device: *it, was_away: true, is_certain: true, is_waited_at: true };
@@ -231,13 +231,13 @@ impl Reach {
         let dropped =
             view.absent.iter().filter(|it| it.dropped).map(|it| it.device).filter(is_lately_lost);
         // A member listens before the view that seats it is saved and shown.
-        let newest = cx.peer.newest_views().find(|it| it.call() == call);
+        let newest = cx.peer.newest_views().find(|it| it.branch_id() == branch_id);
         let newest =
             |it: &DeviceId| newest.as_ref().filter(|view| listens(it) && view.seat(it).is_some());
         let listeners = audience.keys().copied().filter(listens);
         let members = view.seats.iter().map(|seat| seat.device).chain(dropped).chain(listeners);
         // It is not meant for the shut out.
-        let barred = cx.peer.barred_listeners(call);
+        let barred = cx.peer.barred_listeners(branch_id);
         let is_meant = |it: &DeviceId| {
             *it != me
                 && !cx.peer.notices().revokes(it)
@@ -251,7 +251,7 @@ impl Reach {
                 continue;
             }
             let account = self.accounts.entry(device).or_default();
-            let seat = view.seat(&device).map(|seat| (view.call(), seat.incarnation));
+            let seat = view.seat(&device).map(|seat| (view.branch_id(), seat.incarnation));
             let before = std::mem::replace(&mut account.seat, seat);
             account.has_listened |= is_talking && listens(&device);
             account.is_counted |= is_talking && (seat.is_some() || listens(&device));

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use muster_node::{CallId, DeviceId, Receipt, Stretch};
+use muster_node::{BranchId, DeviceId, Receipt, Stretch};
 
 /// The stretches that it spans, by branch and first frame. The peer keeps each for only seconds.
 #[derive(Default)]
 pub struct Receipts {
     frames: Range<u32>,
-    stretches: BTreeMap<(u32, CallId), Stretch>,
+    stretches: BTreeMap<(u32, BranchId), Stretch>,
 }
 
 impl Receipts {
@@ -17,12 +17,13 @@ impl Receipts {
     pub fn follow<'a>(
         &mut self,
         frames: Range<u32>,
-        all: impl Iterator<Item = (CallId, &'a Stretch)>,
+        all: impl Iterator<Item = (BranchId, &'a Stretch)>,
     ) {
         let spans =
             |it: &Stretch| *it.frames.start() < frames.end && frames.start <= *it.frames.end();
         let new = all.filter(|(_, it)| spans(it));
-        self.stretches.extend(new.map(|(call, it)| ((*it.frames.start(), call), it.clone())));
+        self.stretches
+            .extend(new.map(|(branch_id, it)| ((*it.frames.start(), branch_id), it.clone())));
         self.stretches.retain(|_, it| spans(it) && !frames.is_empty());
         self.frames = frames;
     }

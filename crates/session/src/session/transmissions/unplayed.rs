@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, Context, DeviceId, FRAME_PERIOD, Time};
+use muster_node::{BranchId, Context, DeviceId, FRAME_PERIOD, Time};
 
 use super::Transmission;
 use super::missed::ASKED_FOR;
@@ -24,14 +24,14 @@ impl Session {
     pub(in crate::session) fn pass_over(
         &mut self,
         cx: &mut Context,
-        call: CallId,
+        branch_id: BranchId,
         speaker: DeviceId,
         frame: u32,
     ) {
         let told = &mut self.transmissions.passed_over;
         told.retain(|_, at| cx.now - *at < TOLD_EVERY);
-        told.entry((call.origin(), speaker)).or_insert_with(|| {
-            cx.peer.tell_unaired(cx.now, call, &speaker, frame, true);
+        told.entry((branch_id.call_id(), speaker)).or_insert_with(|| {
+            cx.peer.tell_unaired(cx.now, branch_id, &speaker, frame, true);
             cx.now
         });
     }
@@ -40,10 +40,10 @@ impl Session {
     pub fn tell_of_unplayed(&mut self, cx: &mut Context, speaker: DeviceId, frame: u32) {
         let all = self.transmissions.all.values();
         for it in all.filter(|it| it.speaker == speaker && cx.now - it.last < ASKED_FOR) {
-            if let Some(call) = self.call_of(it.origin)
+            if let Some(branch_id) = self.call_of(it.call_id)
                 && it.clip.numbers().any(|it| it == frame)
             {
-                cx.peer.tell_unaired(cx.now, call, &speaker, frame, true);
+                cx.peer.tell_unaired(cx.now, branch_id, &speaker, frame, true);
             }
         }
     }
@@ -79,8 +79,8 @@ impl Session {
         is_meant: impl Fn(&Transmission) -> bool,
     ) {
         for it in self.transmissions.all.values().filter(|it| it.reach.is_none() && is_meant(it)) {
-            if let Some((call, frame)) = self.call_of(it.origin).zip(it.frame_at(at)) {
-                cx.peer.tell_unaired(cx.now, call, &it.speaker, frame, is_lost);
+            if let Some((branch_id, frame)) = self.call_of(it.call_id).zip(it.frame_at(at)) {
+                cx.peer.tell_unaired(cx.now, branch_id, &it.speaker, frame, is_lost);
             }
         }
     }

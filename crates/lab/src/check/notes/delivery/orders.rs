@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::{CallId, OrderId};
+use muster_node::{BranchId, OrderId};
 
 use super::Round;
 use crate::check::chain::Commit;
@@ -167,11 +167,11 @@ impl Trial<'_> {
         };
         let mut views = BTreeMap::new();
         for holder in everybody.filter(has_had) {
-            let (call, number) = self.stays_from(holder, at)?;
-            views.entry(call).and_modify(|it| *it = number.min(*it)).or_insert(number);
+            let (branch_id, number) = self.stays_from(holder, at)?;
+            views.entry(branch_id).and_modify(|it| *it = number.min(*it)).or_insert(number);
         }
-        for Commit { call, id, view, proposed, .. } in &self.case.chain.commits {
-            if views.get(call).is_some_and(|first| id.number >= *first)
+        for Commit { branch_id, id, view, proposed, .. } in &self.case.chain.commits {
+            if views.get(branch_id).is_some_and(|first| id.number >= *first)
                 && *proposed <= at + CLOCK_ERROR
             {
                 waiting.retain(|who| {
@@ -186,7 +186,7 @@ impl Trial<'_> {
 
     /// The call and the number of the view that a peer had a second before the order, if it has
     /// neither restarted nor had to do with any other call, nor left, by `until`.
-    fn stays_from(&self, who: CastIndex, until: Micros) -> Option<(CallId, u32)> {
+    fn stays_from(&self, who: CastIndex, until: Micros) -> Option<(BranchId, u32)> {
         let (witness, from) = (&self.case.cast[who], self.given.at - SECOND);
         let (first, view) =
             witness.notes_until(from).iter().rev().find_map(|it| match it.note {
@@ -196,13 +196,14 @@ impl Trial<'_> {
         let until = until + CLOCK_ERROR;
         let mut since = witness.notes_from(first.at).iter().take_while(|it| it.at <= until);
         let stays = since.all(|it| {
-            it.call == first.call
+            it.branch_id == first.branch_id
                 && !matches!(
                     it.note,
                     Note::Leaving | Note::Ended | Note::Forgot | Note::Moved(_) | Note::Scouts(_)
                 )
         });
-        (stays && witness.part.life_at(until) == first.life).then_some((first.call, view.number))
+        (stays && witness.part.life_at(until) == first.life)
+            .then_some((first.branch_id, view.number))
     }
 
     /// Any holder owes the order and its end. Whoever sits with its sender owes their answer.

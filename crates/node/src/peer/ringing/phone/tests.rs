@@ -57,7 +57,7 @@ impl Pair {
                 while let Some(action) = peer.poll_action(now) {
                     match action {
                         Action::Send(transmit) => self.sent.push((1 - index, transmit.bytes)),
-                        Action::Save(call, _) => peer.handle_saved(now, call, true),
+                        Action::Save(branch_id, _) => peer.handle_saved(now, branch_id, true),
                         _ => {}
                     }
                 }
@@ -79,6 +79,9 @@ fn an_answer_cannot_name_a_call_that_the_caller_is_in() {
     phone.line().unwrap().say(pair.now, LineState::Answered(ticket));
     pair.advance(15_000);
     let calls = pair.peers[CALLER].status(pair.now);
-    assert_eq!(Vec::from_iter(calls.iter().map(|it| (it.call, it.phase))), [(group, Phase::Live)]);
+    assert_eq!(
+        Vec::from_iter(calls.iter().map(|it| (it.branch_id, it.phase))),
+        [(group, Phase::Live)]
+    );
     assert_eq!(pair.peers[CALLER].current_ring(), None);
 }
