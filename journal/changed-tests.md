@@ -505,7 +505,7 @@ Most have [since been mended](#what-followed-up-to-e731f00).
 | A talker whose cap falls owes no frames until its backlog has drained | The usual 500 ms come on top, so a backlog of 502 ms allows 1,002. The rule counts this design's mesh, and a tree would escape. No test passes by it | Delete it, or excuse only what exceeds 500 ms |
 | `late_view_locks_out` and `relay_starves_own_voice` are marked | Both passed unmarked at `74c799a`. So did `radio/no_multicast` at `89ecd28`, though no test played it | Mend or undo what turned them |
 | `nothing_is_sealed_under_an_old_key_once_somebody_has_gone` allows a drawn key | That is right, but it looks only at the last frame, so 200 ms under the old key would pass | Look at each frame |
-| `it_talks_on_after_a_closing` replaces the marked test of a full disk | It demands more, but allows 10.5 s where the old one allowed 5 | The old limit |
+| `it_talks_on_after_a_recovery` replaces the marked test of a full disk | It demands more, but allows 10.5 s where the old one allowed 5 | The old limit |
 | The two tests of two damaged steps are merged into that of one | Stricter on the rows. But nothing now tests the count of views that are not shown | Keep that test, on a log that still gets there |
 | The new rule of 3 s starts again at each ticket, and leaves out a ticket's holder | It is stricter than no rule. But both were taken out after failures, and a device that is not told for 107 s passes. A peer could keep its search when a ticket comes | Name both in the known issue |
 
@@ -1250,7 +1250,7 @@ The last takes a step whose `via` names a peer beyond the cut, and errs on the s
 ## Stays, and texts by stays
 
 - The calls of homes 5 to 8 go on as successors, as those of homes 1 to 4 do. Four tests in `saved_homes.rs` waited to be told `cut_off`, and regrouped by hand. They now demand that the same members come together with no act, and then all that they did before.
-- Two marks of expected failure are gone, and their assertions stay: `nor_once_the_signers_of_the_closing_have_lost_their_disks` and `a_scout_that_restarts_has_not_hung_up`. The pin of the wire also reads `crates/book`.
+- Two marks of expected failure are gone, and their assertions stay: `nor_once_the_signers_of_the_recovery_have_lost_their_disks` and `a_scout_that_restarts_has_not_hung_up`. The pin of the wire also reads `crates/book`.
 - The tests of [who gets a text from a dead spot](#who-gets-a-text-from-a-dead-spot) are back. The checker's one loose rule is replaced by [the strict form](who-had-a-seat.md#the-checker).
 
 ## A third judge

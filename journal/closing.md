@@ -47,7 +47,7 @@ path, and the horizon with its `*.ended` files ([ended-calls.md](ended-calls.md)
 
 ## The model
 
-`crates/model/tests/closing` tries every order of votes, restarts, offers and signatures over two views. The
+`crates/model/tests/recovery` tries every order of votes, restarts, offers and signatures over two views. The
 shipped `Signer::sign` and `Deed::verify` judge each roll. It asks whether a successor can run beside an
 original that still decides, or lack an expulsion that was chosen.
 

@@ -34,7 +34,7 @@ None of these rivals was built. Each lost on paper, for the reason given.
 | Every entrant fetches the rest | The first eight do | A row is 122 bytes, so a full book is 62 KB. At one join a second on a shared radio that is all its air. The rest hold what they have seen themselves |
 | `Learn` takes all of an entrant's cuts | Only those that end a listed stay | 512 rows are 32 views. The movers keep the others in their own books, and serve them |
 | `Learn` unseats a stay that is cut | It takes no seat | A person who is there and talking would be thrown out for an old disk, or by a former member who replays a leave that was taken back. Once a call has had its quorum for 6 s and still seats that stay, members forget the hang-up |
-| A learnt name needs a ticket | Not if its device is dropped here under the stay that has ended | Until grants admit it, that device would lose a right that it had. `nor_somebody_who_has_rejoined_the_few_since_their_closing` demands it |
+| A learnt name needs a ticket | Not if its device is dropped here under the stay that has ended | Until grants admit it, that device would lose a right that it had. `nor_somebody_who_has_rejoined_the_few_since_their_recovery` demands it |
 | A hang-up ends one stay | Also the one before, if that had none | A device that loses its disk begins a new stay, and a relative still lists the old. 0.7.0 got this case right |
 | An old home's leavers become cuts | They do not | They signed no stay. All old members have the same one, so an unsigned cut would also hit those who had joined again |
 
@@ -161,7 +161,7 @@ Four then asked one neighbour, which paced their commits at about 500 kbit/s. [T
 
 ## Saved homes
 
-Views and steps have new layouts, so `muster-frozen` reads a third format, and saved calls go on as successors, as at [the last such upgrade](second-upgrade.md).
+Views and steps have new layouts, so `muster-legacy` reads a third format, and saved calls go on as successors, as at [the last such upgrade](second-upgrade.md).
 The other way was to hide the new fields behind new variants, as 0.7.0 did for a rump. Then old records would have been read by live code, and no field could have gone.
 
 The conversion keeps members, bars, which of those a few had voted, open and cancelled tickets, vouchers, callsigns and the wait for a press. From the notes it takes who was left behind, and

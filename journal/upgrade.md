@@ -8,7 +8,7 @@ and logs hold those types as they are, and hashes and signatures cover the encod
 
 ## Logs
 
-`crates/v1`, [now `crates/frozen`](second-upgrade.md), is a frozen reader: the layouts, how a step makes a view, and the signature checks. It shares
+`crates/v1`, [now `crates/legacy`](second-upgrade.md), is a frozen reader: the layouts, how a step makes a view, and the signature checks. It shares
 only ids, signatures and the organisation's pass with the live code. It does not judge again whether a
 step was allowed, which the voters did, and is about 400 lines.
 

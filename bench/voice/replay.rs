@@ -46,10 +46,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let pairs = Vec::from_iter(pairs.as_chunks().0.iter().filter(talks).take(MAX_PAIRS));
     let mut encoded = BTreeMap::new();
     for (pair, &&[speaker, listener]) in pairs.iter().enumerate() {
-        let (first, rungs) = (first_of(speaker), run.records[speaker].rungs());
-        let rungs = rungs.into_iter().map(|(from, bytes)| (from.saturating_sub(first), bytes));
-        let frames =
-            encoded.entry(Vec::from_iter(rungs)).or_insert_with_key(|it| encode(&said, it));
+        let (first, bitrate_levels) = (first_of(speaker), run.records[speaker].bitrate_levels());
+        let bitrate_levels =
+            bitrate_levels.into_iter().map(|(from, bytes)| (from.saturating_sub(first), bytes));
+        let frames = encoded
+            .entry(Vec::from_iter(bitrate_levels))
+            .or_insert_with_key(|it| encode(&said, it));
         let speaker = run.log.devices[speaker];
         let arrival = |(sequence, delay): (u32, Duration)| {
             let frame = frames.get(&sequence.checked_sub(first)?)?;
@@ -89,14 +91,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// The frames of what is `said`, by number. Each of the `rungs` is a first number and a size.
-fn encode(said: &[f32], rungs: &[(u32, usize)]) -> BTreeMap<u32, Frame> {
+/// The frames of what is `said`, by number. Each of the `bitrate_levels` is a first number and a size.
+fn encode(said: &[f32], bitrate_levels: &[(u32, usize)]) -> BTreeMap<u32, Frame> {
     let (mut mouth, at) = (Mouth::default(), Time::default());
     let spoken = said.chunks(FRAME).zip(0..).flat_map(|(samples, number)| {
-        rungs
+        bitrate_levels
             .iter()
             .rfind(|(from, _)| *from <= number)
-            .inspect(|(_, bytes)| mouth.set_rung(*bytes));
+            .inspect(|(_, bytes)| mouth.set_bitrate_level(*bytes));
         mouth.capture(at, at, samples, Some(BranchId([0; 16])))
     });
     spoken.map(|it| (it.frame.sequence, it.frame)).collect()

@@ -9,6 +9,6 @@
 **Fix.** A rump's successor takes back the count of all whom it does not seat. No format changes.
 A list of the followers would be exact, but would change the size of every regroup's first view. As it is, a newcomer who drops out of a rump before its closing keeps it a rump for one follower more.
 
-**Test.** `a_follower_who_comes_back_after_a_closing_counts_once` failed before.
+**Test.** `a_follower_who_comes_back_after_a_recovery_counts_once` failed before.
 
 **Not covered.** A scout counts as a follower, since its request looks the same. A bar that is voted after that is judged by the sizes of the two calls.

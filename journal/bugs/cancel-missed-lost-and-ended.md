@@ -17,6 +17,6 @@ And it puts the fact of a cancel into any call that seats somebody who lacks it.
 The order of views takes a device's lives to follow each other, which two running copies of one home do not.
 
 **A first try hung.** It gave a standing note a new moment in each branch. A device that hangs up and joins again has two branches of one call for a moment, and they rewrote it without end. The search with roll calls showed that on two seeds of 183.
-Now a moment is given once, by the branch that the person is in, and `a_cancel_after_a_closing_ends_the_lost_alert_of_a_holder_who_has_restarted` shows that it outlasts a move.
+Now a moment is given once, by the branch that the person is in, and `a_cancel_after_a_recovery_ends_the_lost_alert_of_a_holder_who_has_restarted` shows that it outlasts a move.
 
 The tester's script then showed that the sender still listed such a cancel as one that nobody had. It no longer does once a holder has said that it knows the fact.

@@ -9,4 +9,4 @@
 **The fix, not built.** Movers keep those closings. A tracker that reaches a view with a heading follows it, as a member of that view would. The lab's rules of consent must then let a vote count for somebody who reaches its branch only by closings.
 That widens what a device may do unasked, and needs a judge and a search of its own. Today the device takes the safe side, and asks its person.
 
-**Test.** `whoever_has_missed_a_closing_and_then_a_merge_follows_unasked` is marked.
+**Test.** `whoever_has_missed_a_recovery_and_then_a_merge_follows_unasked` is marked.

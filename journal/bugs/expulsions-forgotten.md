@@ -11,7 +11,7 @@ so a new leader could lack one that the others held.
 **Fix.** At a closing or a move each member signs its answers again. Whoever still holds a majority of yeses when its own answer
 is next due sends them all to the leader.
 
-**Tests.** `a_vote_to_expel_goes_on_after_a_closing`, `a_yes_that_only_its_giver_and_the_leader_have_forgotten_still_counts`.
+**Tests.** `a_vote_to_expel_goes_on_after_a_recovery`, `a_yes_that_only_its_giver_and_the_leader_have_forgotten_still_counts`.
 
 **Cost.** One new message, which the last release ignores.
 

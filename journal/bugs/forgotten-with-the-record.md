@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A cancelled ticket seated a stranger, once those who cancelled it had restarted and met a relative | Cancels were only in the record, which a hang-up deletes | `a_cancelled_ticket_stays_so_through_a_hang_up` |
 | After a merge, `expel` knew no lost tablet of the losing call. It came back and listened | A merge brings along no absentees | `whoever_either_call_had_dropped_can_be_expelled_after_their_merge` |
-| Somebody who was named as barred at a closing heard a member after its restart. If no list had that device, it heard at once | Suspects were only in memory, and only of listed devices | `a_restart_forgets_nobody_who_was_named_as_barred_at_a_closing` |
+| Somebody who was named as barred at a closing heard a member after its restart. If no list had that device, it heard at once | Suspects were only in memory, and only of listed devices | `a_restart_forgets_nobody_who_was_named_as_barred_at_a_recovery` |
 
 **Fix.** The list of bars, which outlives every record, takes all three. A device that finds a cancelled ticket open cancels it again. `expel` also takes the subject of an open question.
 

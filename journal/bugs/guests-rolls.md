@@ -11,7 +11,7 @@ founder the roll named. There is one place for a certificate that cannot be chec
 **Fix.** A roll counts only if the view lists its sender and its founder. A certificate takes another's place only if its
 sender `may_know_better`.
 
-**Tests.** `an_expelled_member_cannot_keep_a_call_from_closing_with_an_empty_roll`, and
+**Tests.** `an_expelled_member_cannot_keep_a_call_from_recovering_with_an_empty_roll`, and
 `a_guests_false_certificate_does_not_push_out_one_that_waits_for_its_proposal`.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 | Lie | Effect | Test |
 | --- | --- | --- |
 | Three unasked noes to the multicast trial | Multicast was given up | `a_guest_that_was_never_asked_cannot_turn_multicast_off` |
-| Taking marks slowly, as a witness | A false cap of 32 kbit/s, and a fifth of the speech lost | `a_removed_member_that_is_slow_to_take_marks_mutes_nobody` |
+| Taking marks slowly, as a witness | A false cap of 32 kbit/s, and a fifth of the speech lost | `a_removed_member_that_is_slow_to_take_timing_probes_mutes_nobody` |
 | Late beats that claim our camp | A queue of 1.8 s. A lost leader was dropped after 4.8 s, not 1.7 | `an_expelled_members_late_beats_do_not_make_the_radio_seem_full` |
 | A challenge that says we have moved | We left our camp and probed everybody | `a_guest_cannot_make_a_member_think_that_it_has_moved` |
 | Skipping counters | The whole network seemed lossy | `a_guest_that_skips_counters_does_not_make_the_network_seem_poor` |

@@ -14,7 +14,7 @@ Where moments cannot tell, as after a merge, the dates count if the later is by 
 **A regression.** At first the seated life was the latest whatever the dates said. But a frozen call seats a dead life for ever, and the fault search found texts that came in order and were turned round: seed 30000005000892.
 Now the view under which a text comes is asked, and it only bears dates out. `texts_that_come_as_their_reader_follows_a_regroup_keep_their_order` shows it.
 
-**Tests.** `an_old_disks_texts_keep_their_order_through_a_closing` was seen to fail. `a_late_text_finds_its_place_through_a_closing_though_its_sender_has_gone` sets the sender's clock back.
+**Tests.** `an_old_disks_texts_keep_their_order_through_a_recovery` was seen to fail. `a_late_text_finds_its_place_through_a_recovery_though_its_sender_has_gone` sets the sender's clock back.
 `a_late_text_finds_its_place_through_a_merge` has a branch that lost. Both were seen to fail.
 
 **Cost.** 16 bytes on a copy that is given in another branch. Two texts keep the order of their coming if one is from a branch that lost a merge, and their author has restarted or gone since both, or set its clock back.

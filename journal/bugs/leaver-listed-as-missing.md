@@ -8,6 +8,6 @@
 
 **Fix.** A list that the new branch stems from, at that view or a later one, leaves nobody behind. Nor does what a regroup has only inherited from such a list.
 
-**Test.** `a_returner_does_not_report_as_missing_somebody_who_hung_up_before_a_closing` was seen to fail. It also checks that somebody who crashed stays missing.
+**Test.** `a_returner_does_not_report_as_missing_somebody_who_hung_up_before_a_recovery` was seen to fail. It also checks that somebody who crashed stays missing.
 
 **Cost.** None. A roll call that stood while its caller was away keeps such a name as missing, until it is ended.

@@ -11,6 +11,6 @@
 **A bug in that fix,** found by its developer on reading it again. A member who had slept for ten minutes dated the lapse from its waking, and so ended a later question with the same id.
 A lapse now has its true time: `whoever_has_slept_through_a_lapse_ends_no_later_question`.
 
-**Tests.** `a_restart_does_not_prolong_a_question`, `an_asker_who_missed_the_noes_is_told_and_asks_nobody_again` and `a_vote_outlasts_a_closing_that_somebody_signs_on_a_spare`, in `crates/lab/tests/secrecy`.
+**Tests.** `a_restart_does_not_prolong_a_question`, `an_asker_who_missed_the_noes_is_told_and_asks_nobody_again` and `a_vote_outlasts_a_recovery_that_somebody_signs_on_a_spare`, in `crates/lab/tests/secrecy`.
 
 **Cost.** A change of the wire format. If everybody restarts, the five minutes do begin again, since no clock outlasts that. Whoever is on the spare is asked again.

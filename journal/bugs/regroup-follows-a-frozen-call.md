@@ -16,4 +16,4 @@ counted as part of that merge. A Regroup now takes over whatever attempt is unde
 **What that uncovered.** A Regroup that took over a ticket's attempt founded a successor, and the frozen call was never offered it: the abandoned attempt kept its founder in touch there, so nobody looked for it.
 `lab_released_member` failed on 7 seeds of 24. Giving the founder that call's addresses left 2. A successor now also looks for members who are in touch but leaving, which left none of 32, without the addresses.
 
-**Tests.** `one_regroup_each_is_enough_for_old_disks_that_are_many_closings_behind`, and `regroup_lost_in_a_merge`, which failed on 8 seeds of 16 and now on none of 48.
+**Tests.** `one_regroup_each_is_enough_for_old_disks_that_are_many_recoveries_behind`, and `regroup_lost_in_a_merge`, which failed on 8 seeds of 16 and now on none of 48.

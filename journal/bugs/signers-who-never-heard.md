@@ -11,7 +11,7 @@ gave it, before it can vote. The closed call's record then notes that, so that i
 
 Merely to claim a record in the roll is not safe: a device with no record can break a tie without saving it. To save before signing costs every closing a sync, and a full disk could then never sign.
 
-**Tests.** `a_closing_is_finished_though_most_signers_restart_before_they_hear_the_end` in `traps`. In the model, `the_closed_calls_record_counts_as_one_of_the_successor_but_only_once`
+**Tests.** `a_recovery_is_finished_though_most_signers_restart_before_they_hear_the_end` in `traps`. In the model, `the_closed_calls_record_counts_as_one_of_the_successor_but_only_once`
 finds no fault with wiped disks or one old one, and finds two live calls if the record may serve twice.
 
 **Cost.** One more small write after a closing. A copy of the closed call's record now counts as an old disk of the successor, where it counted as an empty one.

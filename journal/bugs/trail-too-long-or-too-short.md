@@ -15,8 +15,8 @@ asks for the trail too. A stranger's answer is enough to start asking, since the
 
 A debug build now panics on a message that is too long. An answer to a fetch could have been one too, as a full batch and then a long jump.
 
-**Tests.** `traps`: `a_dropped_member_follows_four_closings_of_a_busy_call_of_sixty`, `a_minority_follows_a_closing_unasked_after_a_long_split`,
-`a_minority_follows_two_closings_though_the_majority_was_replaced_before_them` and `the_trail_of_a_closing_outlives_its_signers`.
+**Tests.** `traps`: `a_dropped_member_follows_four_recoveries_of_a_busy_call_of_sixty`, `a_minority_follows_a_recovery_unasked_after_a_long_split`,
+`a_minority_follows_two_recoveries_though_the_majority_was_replaced_before_them` and `the_trail_of_a_recovery_outlives_its_signers`.
 
 **Cost.** A round trip for each further message, and for each 128 views before a call's last 56 kB. Up to 8 MB more of memory and disk.
 
@@ -31,7 +31,7 @@ And a stranger's trail that never came was not reported.
 
 **Fix.** The stretch is filled from the archive, up to its 56 kB. If a stranger with a quorum promises a trail and none leads there, the person is told to get a ticket.
 
-**Tests.** `a_minority_follows_a_closing_though_the_majority_was_replaced_before_and_after_it`, `a_minority_whom_no_trail_reaches_is_told_to_get_a_ticket`.
+**Tests.** `a_minority_follows_a_recovery_though_the_majority_was_replaced_before_and_after_it`, `a_minority_whom_no_trail_reaches_is_told_to_get_a_ticket`.
 
 **Cost.** A stranger's word can make a member that is cut off show that advice. It moves nobody.
 

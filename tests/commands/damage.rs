@@ -348,7 +348,7 @@ fn status_says_that_a_ticket_is_needed_where_only_strangers_are_left_in_the_succ
     processes.iter().for_each(|process| process.signal(Signal::SIGSTOP));
     drop(processes);
     let [ann, bob, cy] = &devices;
-    // Bob signs the closing, and cannot save its successor.
+    // Bob signs the recovery, and cannot save its successor.
     let disk = BadDisk::at(&bob.home.join("calls"));
     disk.begin(Fault::Full);
     let mut bobs = Process::spawn(disk.under(bob.peer(&["join"])));

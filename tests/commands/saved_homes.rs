@@ -34,8 +34,8 @@ const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/9");
 const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
 
 /// Of format 4. Eleven were in the call Flood. Kim was dropped, Jon voted out and Ivy revoked, and
-/// three left. After a closing Cat lost power, and Ann and Bob regrouped. Bob restarted and broke a tie,
-/// before a second closing and after it. Lou then came with Cat's ticket, and has yet to press.
+/// three left. After a recovery Cat lost power, and Ann and Bob regrouped. Bob restarted and broke a tie,
+/// before a second recovery and after it. Lou then came with Cat's ticket, and has yet to press.
 /// On the channel MED, Max lost power while his vote to expel Pam was unfinished.
 const TEAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4-team");
 

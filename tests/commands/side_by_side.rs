@@ -137,7 +137,7 @@ fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup() {
     let [mut anns, bobs, cats, dis] = call_of(&devices);
     drop(dis);
     anns.view_of(&["Ann", "Bob", "Cat"]);
-    // Di's saved call must reach them, to learn of its closing.
+    // Di's saved call must reach them, to learn of its recovery.
     let listen = |at: usize| devices[at].ask(&["status"])["listen"].as_str().unwrap().to_owned();
     let addresses = [0, 1, 2].map(listen);
     drop((anns, bobs, cats));
@@ -151,7 +151,7 @@ fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup() {
     cats.phase("cut_off");
     let mut dis = devices[3].start(&["join", &ticket]);
     assert_eq!(dis.next("refused")["reason"], "cut_off");
-    // Until the saved call has learnt of its closing, Di is only a newcomer.
+    // Until the saved call has learnt of its recovery, Di is only a newcomer.
     eventually(|| (devices[3].run(&["regroup"]).exit() == 0).then_some(()));
     cats.next("regroup_offered");
     devices[2].ask(&["regroup"]);

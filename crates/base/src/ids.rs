@@ -82,7 +82,7 @@ id!(
     Digest, 32
 );
 
-/// A call from join to hang-up, whatever closings, regroups and merges it goes through.
+/// A call from join to hang-up, whatever recoveries, regroups and merges it goes through.
 ///
 /// Displays as hex.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use muster_base::DeviceId;
 
 use crate::{Bar, BarId, Book, Cards, Node, Standing, Stay};
 
-/// A closing copies it whole, and a regroup all but the seats.
+/// A recovery copies it whole, and a regroup all but the seats.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Branch<D = DeviceId> {
     book: Book<D>,

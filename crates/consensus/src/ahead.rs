@@ -5,7 +5,7 @@
 //! nobody ever enters this one.
 //!
 //! But such a vote shows only that the view [`MAX_AHEAD`] before its own was chosen. So its step is
-//! marked. Jumps and closings allow for that, and rely on the limits here. See `journal/voting-ahead.md`.
+//! marked. Jumps and recoveries allow for that, and rely on the limits here. See `journal/voting-ahead.md`.
 
 use muster_base::Digest;
 use serde::{Deserialize, Serialize};

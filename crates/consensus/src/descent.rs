@@ -109,7 +109,7 @@ impl Legacy {
 }
 
 impl View {
-    /// How many closings and regroups lie between view `number` of `branch_id` and this, if it has led here.
+    /// How many recoveries and regroups lie between view `number` of `branch_id` and this, if it has led here.
     pub fn moves_since(&self, branch_id: BranchId, number: ViewNumber) -> Option<usize> {
         let earlier =
             self.charter.ancestors.iter().map(|(branch_id, parting)| (*branch_id, parting.number));

@@ -2,7 +2,7 @@
 //!
 //! The signature key is the device's own identity and the basic credential is the incarnation,
 //! which serves in one call only. MLS checks each leaf's signature, so only the device can make that
-//! claim. The call is not named, since a closing needs key packages before its successor has an id.
+//! claim. The call is not named, since a recovery needs key packages before its successor has an id.
 
 use mls_rs::identity::basic::BasicCredential;
 use mls_rs::identity::{CredentialType, SigningIdentity};

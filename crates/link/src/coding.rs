@@ -16,9 +16,9 @@ const MAX_CODED: usize = 100;
 /// The chance of needing a resend that parity aims for. All 59 listeners must get a proposal, so
 /// this makes about one view in a hundred wait.
 pub(crate) const ACCEPTED_RISK: f32 = 2e-4;
-/// The same on a shared radio, where a spare makes everybody else wait. A short message on a clean
+/// The same on a shared wireless network, where a spare makes everybody else wait. A short message on a clean
 /// link has none.
-pub(crate) const RISK_ON_RADIO: f32 = 3.5e-2;
+pub(crate) const RISK_ON_WIRELESS: f32 = 3.5e-2;
 /// Loss is assumed to be at least this: a link's short history can't tell it from none.
 const ASSUMED_LOSS: f32 = 0.01;
 

@@ -15,7 +15,7 @@ use crate::timers::{CLOCK_DRIFT, DETOUR, RETELL};
 const WINDOW: Duration = ms(40);
 /// A shorter wait is taken for jitter.
 const LEAST: Duration = ms(25);
-/// No radio queues for longer. A sender that seems later has slept, or its clock has.
+/// No wireless network queues for longer. A sender that seems later has slept, or its clock has.
 const LONGEST: f32 = 1_500.0;
 
 /// Waits that fall by so many milliseconds a datagram are jitter, however long.

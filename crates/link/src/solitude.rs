@@ -1,6 +1,6 @@
-//! Keeps a device that is out of range from filling its radio.
+//! Keeps a device that is out of range from filling its wireless network.
 //!
-//! A radio tries each unanswered unicast four times, and one who hears nobody asks everybody. Where
+//! A wireless network tries each unanswered unicast four times, and one who hears nobody asks everybody. Where
 //! multicast has been coming in, its return will show the heal. So until then only a trickle leaves,
 //! in case that is the one thing which does not come back.
 

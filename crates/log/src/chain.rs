@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_frozen as frozen;
+use muster_legacy as legacy;
 use muster_node::{
     BranchId, Cause, ChainLink, DeviceId, Digest, Fate, Finding, Flaw, Name, View, ViewNumber,
 };
@@ -16,7 +16,7 @@ const LAST_UNMARKED: u32 = 2;
 #[derive(Default)]
 pub struct Auditor {
     last: Option<Arc<View>>,
-    earlier: frozen::Chain,
+    earlier: legacy::Chain,
     number: Option<ViewNumber>,
 }
 
@@ -116,30 +116,30 @@ impl Auditor {
         verify: bool,
     ) -> Result<LinkFacts, Flaw> {
         let found = self.earlier.follow(format, link, verify).map_err(|flaw| match flaw {
-            frozen::Flaw::Broken(after) => Flaw::Broken(ViewNumber(after)),
-            frozen::Flaw::Uncertified(view) => Flaw::Uncertified(ViewNumber(view)),
-            frozen::Flaw::Unsigned(view) => Flaw::Unsigned(ViewNumber(view)),
+            legacy::Flaw::Broken(after) => Flaw::Broken(ViewNumber(after)),
+            legacy::Flaw::Uncertified(view) => Flaw::Uncertified(ViewNumber(view)),
+            legacy::Flaw::Unsigned(view) => Flaw::Unsigned(ViewNumber(view)),
         })?;
         let outcome = |(device, fate, yeses)| {
             let event = match fate {
-                frozen::Fate::Joined => Happening::Joined,
-                frozen::Fate::Returned => Happening::Returned,
-                frozen::Fate::Left | frozen::Fate::SteppedOut => Happening::Left,
-                frozen::Fate::Dropped => Happening::Dropped,
-                frozen::Fate::Expelled(_) | frozen::Fate::Upheld => Happening::Expelled,
+                legacy::Fate::Joined => Happening::Joined,
+                legacy::Fate::Returned => Happening::Returned,
+                legacy::Fate::Left | legacy::Fate::SteppedOut => Happening::Left,
+                legacy::Fate::Dropped => Happening::Dropped,
+                legacy::Fate::Expelled(_) | legacy::Fate::Upheld => Happening::Expelled,
             };
             let cause = match fate {
-                frozen::Fate::Expelled(Some(frozen::Cause::Person)) => Some(Cause::Person),
-                frozen::Fate::Expelled(Some(frozen::Cause::Bar)) => Some(Cause::Bar),
-                frozen::Fate::Expelled(Some(frozen::Cause::Notice)) => Some(Cause::Notice),
+                legacy::Fate::Expelled(Some(legacy::Cause::Person)) => Some(Cause::Person),
+                legacy::Fate::Expelled(Some(legacy::Cause::Bar)) => Some(Cause::Bar),
+                legacy::Fate::Expelled(Some(legacy::Cause::Notice)) => Some(Cause::Notice),
                 _ => None,
             };
             let is_upheld =
-                matches!(fate, frozen::Fate::Upheld) || cause.is_some_and(|it| it != Cause::Person);
-            let elsewhere = matches!(fate, frozen::Fate::SteppedOut);
+                matches!(fate, legacy::Fate::Upheld) || cause.is_some_and(|it| it != Cause::Person);
+            let elsewhere = matches!(fate, legacy::Fate::SteppedOut);
             Outcome { device, event, cause, is_upheld, elsewhere, yeses }
         };
-        let frozen::Finding {
+        let legacy::Finding {
             branch_id, name, hash, seats, absent, barred, ancestors, voters, ..
         } = found;
         let (number, outcomes) =

@@ -79,7 +79,7 @@ pub struct Row {
     /// The place of its line, among those that were told.
     #[serde(skip)]
     pub line: usize,
-    /// The frozen call whose expulsion this one has carried out.
+    /// The call without a majority whose expulsion this one has carried out.
     #[serde(skip)]
     pub parent: Option<String>,
 }
@@ -423,7 +423,7 @@ impl Story {
             let members = self.names_of(seats.iter().map(|(device, _)| device));
             self.rows.push(Row { members, ..self.row(line, event) });
         }
-        // A closing or a regroup carries out an expulsion that the frozen call could not.
+        // A recovery or a regroup carries out an expulsion that the call without a majority could not.
         // Only the parent's last list shows that it had not.
         let parent =
             self.family.get(1).and_then(|branch_id| others.get_key_value(&branch_id.to_string()));

@@ -20,7 +20,7 @@ const TURN: Duration = ms(90);
 const IDLE_TURNS: u32 = 3;
 
 /// So many talkers beyond the room are borne for this long, as when several answer briefly,
-/// unless the radio is full.
+/// unless the wireless network is full.
 const SLACK: (usize, Duration) = (3, ms(700));
 
 /// One talker's place in the order.

@@ -8,10 +8,10 @@ use std::time::Duration;
 use muster_base::{Time, ms};
 
 /// The sizes of a frame of speech, best first.
-pub const RUNGS: [usize; 3] = [80, 30, 20];
-const LOWEST: usize = RUNGS.len() - 1;
+pub const BITRATE_LEVELS: [usize; 3] = [80, 30, 20];
+const LOWEST: usize = BITRATE_LEVELS.len() - 1;
 /// Jitter, a burst of our own and a passing view all look like a queue, but not for this long. A lower
-/// rung has no copy of the frame before, so a needless step costs words.
+/// level has no copy of the frame before, so a needless step costs words.
 const STANDS: Duration = ms(400);
 /// A step down has this long to end a queue, before the next.
 const DRAINS: Duration = ms(1_200);
@@ -49,17 +49,17 @@ impl Ladder {
     /// The size of the next frame: one that `fits` what is known of the network, and less while
     /// a `queue` stands or has lately stood.
     pub fn step(&mut self, now: Time, queue: Queue, fits: impl Fn(usize) -> bool) -> usize {
-        let fitting = RUNGS.into_iter().position(fits).unwrap_or(LOWEST);
+        let fitting = BITRATE_LEVELS.into_iter().position(fits).unwrap_or(LOWEST);
         self.climb(now);
         let since = self.seen.filter(|(_, until)| now - *until < STANDS).map_or(now, |it| it.0);
         self.seen = (queue != Queue::None).then_some((since, now));
-        // A rung that has only just been tried again gets no benefit of the doubt.
+        // A level that has only just been tried again gets no benefit of the doubt.
         let is_on_trial = self.rose_at.is_some_and(|at| now - at < CALM[0]);
         if queue == Queue::Full || (queue == Queue::Seen && (is_on_trial || now - since >= STANDS))
         {
             self.descend(now, fitting);
         }
-        RUNGS[*self.given.insert(self.pushed.max(fitting))]
+        BITRATE_LEVELS[*self.given.insert(self.pushed.max(fitting))]
     }
 
     /// Takes the steps that the calm has earned, in a silence too.
@@ -85,19 +85,19 @@ impl Ladder {
         (self.pushed, self.moved_at) = (LOWEST.min(tried + 1), now);
     }
 
-    /// Whether a queue keeps it off the top rung.
+    /// Whether a queue keeps it off the top level.
     pub fn is_pushed(&self) -> bool {
         self.pushed > 0
     }
 
     /// Whether the speaker follows it, and could still ask for less.
     pub fn has_lower(&self) -> bool {
-        self.given.is_some_and(|rung| rung < LOWEST)
+        self.given.is_some_and(|bitrate_level| bitrate_level < LOWEST)
     }
 
     /// The size that a speaker's frames are about to have, whose last had `bytes`.
     pub fn next_size(&self, bytes: usize) -> usize {
-        self.given.map_or(bytes, |rung| bytes.min(RUNGS[rung]))
+        self.given.map_or(bytes, |bitrate_level| bytes.min(BITRATE_LEVELS[bitrate_level]))
     }
 }
 
@@ -111,7 +111,7 @@ mod tests {
         most: usize,
         queue: impl Fn(u64, usize) -> Option<Queue>,
     ) -> Vec<(u64, usize)> {
-        let (mut ladder, mut size) = (Ladder::default(), RUNGS[0]);
+        let (mut ladder, mut size) = (Ladder::default(), BITRATE_LEVELS[0]);
         let mut sizes = Vec::from_iter((0..until).step_by(20).map(|at| {
             let queue = queue(at, size).unwrap_or(Queue::None);
             size = ladder.step(Time::default() + ms(at), queue, |it| it <= most);
@@ -122,7 +122,7 @@ mod tests {
     }
 
     #[test]
-    fn the_longer_a_queue_stands_the_more_rungs_it_costs() {
+    fn the_longer_a_queue_stands_the_more_levels_it_costs() {
         let during = |span: std::ops::Range<u64>| {
             changes(9_000, 80, |at, _| span.contains(&at).then_some(Queue::Seen))
         };

@@ -15,7 +15,7 @@ const SAME_STALL: Duration = ms(110);
 /// Or within this, if repairs come between.
 const MENDED_STALL: Duration = ms(300);
 /// So many stalls, of one listener in a row or of several at once, cast doubt on our multicast.
-/// It takes one more if there was another this long before, since the radio then loses some anyway,
+/// It takes one more if there was another this long before, since the wireless network then loses some anyway,
 /// and one fewer where bundles are repeated, since a stall is then two losses.
 const TELLING_STALLS: usize = 2;
 const LOSSY: std::ops::Range<Duration> = MENDED_STALL..ms(3_000);
@@ -31,7 +31,7 @@ const HELLO_GAPS: [Duration; 2] = [ms(80), ms(2_560)];
 #[derive(Default)]
 pub struct Listeners {
     all: LiteMap<Incarnation, Listener>,
-    /// Whether our last multicast repeated the one before, on a radio with room.
+    /// Whether our last multicast repeated the one before, on a wireless network with room.
     pub repeats: bool,
 }
 

@@ -38,7 +38,7 @@ pub struct Load {
     pub capped_talkers: usize,
     /// In bits a second.
     pub uplink: Option<u32>,
-    /// The radio has a standing queue.
+    /// The wireless network has a standing queue.
     pub crowded: bool,
     /// A queue has made our frames smaller.
     pub squeezed: bool,
@@ -99,13 +99,13 @@ impl Load {
     }
 
     /// The shape for `listeners` beside `streams` others, with `least` frames to a packet in a mesh,
-    /// and in a tree too if we are `on_radio`. There it is packets that cost.
-    /// `hop` is what a forwarder adds, unless it would only use our own radio again.
+    /// and in a tree too if we are `on_wireless`. There it is packets that cost.
+    /// `hop` is what a forwarder adds, unless it would only use our own wireless network again.
     pub fn shape(
         &self,
         listeners: usize,
         streams: usize,
-        (least, on_radio): (usize, bool),
+        (least, on_wireless): (usize, bool),
         hop: Option<Duration>,
     ) -> Shape {
         let most = self.max_frames(listeners);
@@ -119,7 +119,7 @@ impl Load {
         let direct = (least.min(most)..=most).find(fits).map(|frames| {
             (wait(frames, listeners * self.stream(frames, false), uplink), mesh(frames))
         });
-        let fewest = if on_radio { least } else { 2 };
+        let fewest = if on_wireless { least } else { 2 };
         let ample = hop.and_then(|hop| self.ample_tree(listeners, (uplink, budget), fewest, hop));
         match direct.into_iter().chain(ample).min_by(|a, b| a.0.total_cmp(&b.0)) {
             Some((_, shape)) => shape,
@@ -166,11 +166,11 @@ impl Load {
         listeners: usize,
         (uplink, budget): (u32, usize),
         fewest: usize,
-        on_one_radio: bool,
+        on_one_wireless: bool,
     ) -> (usize, Option<usize>) {
         let most = self.max_frames(listeners);
-        // So many packets make a radio look like a cap. A tree would only fill that further.
-        let huge = on_one_radio && frames_for(listeners) >= MAX_FRAMES;
+        // So many packets make a wireless network look like a cap. A tree would only fill that further.
+        let huge = on_one_wireless && frames_for(listeners) >= MAX_FRAMES;
         if huge && listeners * self.stream(most, false) <= uplink as usize {
             return (most, None);
         }
@@ -205,7 +205,7 @@ pub fn carries(uplink: u32, bytes: usize, frames: usize) -> bool {
     bytes * 8 * PER_SECOND / frames.max(1) <= uplink as usize * PLANNED_SHARE / 100
 }
 
-/// What a second hop would add for `seats`. `None` if most share our radio.
+/// What a second hop would add for `seats`. `None` if most share our wireless network.
 pub fn hop_among(links: &Links, view: &View, seats: Seats) -> Option<Duration> {
     let near = seats.filter(view, |seat| links.is_near(&seat.incarnation));
     (2 * near.len() < seats.len()).then(|| links.usual_trip() / 2)

@@ -31,7 +31,7 @@ const UNDER_WAY: usize = 8;
 /// Whoever has played this share of them hears, and whoever has played less than that does not.
 const CLEAR: f32 = 0.9;
 const BROKEN: f32 = 0.5;
-/// The questions a second of all talkers together: with room, on a shared radio, and where packets are dear.
+/// The questions a second of all talkers together: with room, on a shared wireless network, and where packets are dear.
 const RATES: [f32; 3] = [160.0, 64.0, 24.0];
 /// So many of our frames are remembered.
 const KEPT: usize = 160;

@@ -15,7 +15,7 @@ const JITTER: [Duration; 2] = [ms(25), ms(120)];
 const STALL_REPORTS: u32 = 4;
 const FIRST_REPEAT: Duration = ms(70);
 /// A speaker that has been silent this long, without saying so, is no longer talking. On a full
-/// radio it takes the second.
+/// wireless network it takes the second.
 const QUIET: [Duration; 2] = [ms(500), ms(1_800)];
 /// The share of frames that has lately come fades by this much with each. Below the second, nobody
 /// can follow.
@@ -141,7 +141,7 @@ impl Stream {
         let goes_on = self.is_talking(came_at);
         let frames = if goes_on { (newest - last).min(100) } else { 0 };
         let spoken = if goes_on { frames } else { (newest - last).min(talk.lasted).min(100) };
-        // One outage, as in a split, must not pass for a full radio once frames come promptly.
+        // One outage, as in a split, must not pass for a full wireless network once frames come promptly.
         let spoken = if self.wait > LONG_WAIT { spoken } else { spoken.min(OUTAGE) };
         // Nor may it alone make every listener say that it cannot follow.
         let is_alone = self.lapsed_at.is_none_or(|at| came_at - at > ALONE);
@@ -160,7 +160,7 @@ impl Stream {
         let patience = if self.wait > LONG_WAIT { patience.max(DRAIN) } else { patience };
         let due_at = (soonest + self.jitter).max(came_at) + next + MARGIN;
         let overdue_at = due_at + patience;
-        // On a full radio everybody misses everything, and saying so would make it fuller.
+        // On a full wireless network everybody misses everything, and saying so would make it fuller.
         self.stall = (talk.next > 0 && !talk.troubled).then_some((overdue_at, 0));
         self.lapse = self.stall.map(|_| if self.wait > LONG_WAIT { overdue_at } else { due_at });
         // Behind a queue, everybody else would seem to have begun later than we did.
@@ -223,7 +223,7 @@ impl Stream {
         self.wait > LONG_WAIT || self.quality < CHOKED
     }
 
-    /// Whether it may be talking unheard, if the radio is full.
+    /// Whether it may be talking unheard, if the wireless network is full.
     pub fn may_talk(&self, now: Time) -> bool {
         self.talk.next > 0 && now - self.heard_at < QUIET[1]
     }

@@ -2,7 +2,7 @@
 //!
 //! A peer keeps what it has seen, which costs no traffic. It has a gap wherever it jumped, and
 //! lacks all that came before its first view, unless it is asked to be a keeper and fetches those.
-//! The successor of a closing also keeps the closed call's pages, for those who were dropped there.
+//! The successor of a recovery also keeps the closed call's pages, for those who were dropped there.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ pub(crate) struct Archive {
     unwritten: Vec<(ViewNumber, ViewNumber)>,
     /// How much the disk holds, pages that have since been dropped included.
     written: usize,
-    /// Those of the calls whose closings have led to this one, oldest first. They share our file.
+    /// Those of the calls whose recoveries have led to this one, oldest first. They share our file.
     closed: Vec<(BranchId, Archive)>,
 }
 
@@ -118,7 +118,7 @@ impl Archive {
         }
     }
 
-    /// What is left of a call whose closing has led to this one.
+    /// What is left of a call whose recovery has led to this one.
     pub fn closed(&self, branch_id: BranchId) -> Option<&Self> {
         self.closed.iter().find(|(it, _)| *it == branch_id).map(|(_, closed)| closed)
     }

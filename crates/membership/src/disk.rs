@@ -24,7 +24,7 @@ pub(crate) struct Disk {
     is_untried: bool,
     /// The owner has asked for it, and nothing at all is.
     is_doubted: bool,
-    was_frozen: bool,
+    lacked_majority: bool,
     /// The person has last been told that it fails.
     pub is_said_to_fail: bool,
 }
@@ -91,16 +91,18 @@ impl Disk {
         (self.is_doubted, self.tried_at) = (true, None);
     }
 
-    /// Whether to try a write: once as a newcomer, when the disk is doubted, when the call `is_frozen`,
+    /// Whether to try a write: once as a newcomer, when the disk is doubted, when the call `lacks_majority`,
     /// since its person may then found another, and again for as long as that fails.
-    pub fn poll_trial(&mut self, now: Time, is_frozen: bool) -> bool {
+    pub fn poll_trial(&mut self, now: Time, lacks_majority: bool) -> bool {
         self.is_untried |= !self.has_record() && self.tried_at.is_none();
-        let freezes = !std::mem::replace(&mut self.was_frozen, is_frozen) && is_frozen;
+        let loses_majority =
+            !std::mem::replace(&mut self.lacked_majority, lacks_majority) && lacks_majority;
         let retries = self.has_failed && self.is_writable();
         let is_due = match self.tried_at {
-            None => self.is_untried || self.is_doubted || freezes || retries,
+            None => self.is_untried || self.is_doubted || loses_majority || retries,
             Some(at) => {
-                self.trying_since.is_none() && (freezes || retries && now - at >= WRITE_RETRY)
+                self.trying_since.is_none()
+                    && (loses_majority || retries && now - at >= WRITE_RETRY)
             }
         };
         if is_due || self.trying_since.is_some() {

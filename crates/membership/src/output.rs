@@ -55,7 +55,7 @@ pub enum Lead {
     },
     /// Everybody has closed the branch, and this is our seat in its successor.
     Successor(Box<crate::Newborn>),
-    /// The proven successor of a closing that we have missed.
+    /// The proven successor of a recovery that we have missed.
     Trail(Ticket),
     /// A relative that goes before this branch, and on whose word.
     Merge(Ticket, DeviceId),

@@ -20,11 +20,11 @@ use crate::limits::BATCH_BYTES;
 use crate::{View, ViewNumber};
 
 /// A trail keeps more stretches than a view has ancestors, up to so many and so many bytes in all.
-/// In a call of two each restart is a closing.
+/// In a call of two each restart is a recovery.
 const MAX_STRETCHES: usize = 32;
 const TRAIL_BYTES: usize = 56 * 1024;
 
-/// Closings, oldest first, and one merge at most.
+/// Recoveries, oldest first, and one merge at most.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Trail {
     stretches: Vec<Stretch>,
@@ -34,13 +34,13 @@ pub(crate) struct Trail {
 }
 
 impl Trail {
-    pub fn closings(&self) -> impl Iterator<Item = &Stretch> {
+    pub fn recoveries(&self) -> impl Iterator<Item = &Stretch> {
         self.stretches.iter().filter(|it| it.deed().is_some())
     }
 
     /// Whether one of those is of `branch`.
     pub fn closes(&self, branch: BranchId) -> bool {
-        self.closings().any(|it| it.charter().branch_id == branch)
+        self.recoveries().any(|it| it.charter().branch_id == branch)
     }
 
     /// The branches for which knocks are answered, newest first.
@@ -48,9 +48,9 @@ impl Trail {
         self.stretches.iter().rev().map(|it| it.charter().branch_id)
     }
 
-    /// The trail of the successor that one more `closing` makes. No vote to merge has named that.
-    pub fn followed_by(&self, closing: Stretch) -> Self {
-        let stretches = self.closings().cloned().chain([closing]).collect();
+    /// The trail of the successor that one more `recovery` makes. No vote to merge has named that.
+    pub fn followed_by(&self, recovery: Stretch) -> Self {
+        let stretches = self.recoveries().cloned().chain([recovery]).collect();
         let mut trail = Self { stretches, merged: Vec::new() };
         trail.trim();
         trail
@@ -62,14 +62,14 @@ impl Trail {
         self.stretches.push(merged);
     }
 
-    /// Takes a `closing` from before `view` that another member hands on. False if it is no news.
-    pub fn keep(&mut self, view: &View, closing: Stretch) -> bool {
-        if closing.deed().is_none()
-            || self.stretches.iter().any(|it| it.charter() == closing.charter())
+    /// Takes a `recovery` from before `view` that another member hands on. False if it is no news.
+    pub fn keep(&mut self, view: &View, recovery: Stretch) -> bool {
+        if recovery.deed().is_none()
+            || self.stretches.iter().any(|it| it.charter() == recovery.charter())
         {
             return false;
         }
-        self.stretches.push(closing);
+        self.stretches.push(recovery);
         self.stretches.sort_by_key(|it| {
             let mut ancestors = view.charter.ancestors.iter();
             let age = ancestors.position(|(branch_id, _)| *branch_id == it.charter().branch_id);
@@ -80,7 +80,7 @@ impl Trail {
     }
 
     /// The end of `branch`, if `asker` may see it. One who has no place in our `view` sees only a
-    /// closing that it signed, the merge of a branch that listed it, or the way to its own expulsion.
+    /// recovery that it signed, the merge of a branch that listed it, or the way to its own expulsion.
     pub fn end_of(
         &self,
         archive: &Archive,
@@ -89,14 +89,14 @@ impl Trail {
         view: &View,
     ) -> Option<Cow<'_, Stretch>> {
         let stretch = self.stretches.iter().find(|it| it.charter().branch_id == branch)?;
-        let mut roll = stretch.deed().into_iter().flat_map(|deed| &deed.closing.roll);
+        let mut roll = stretch.deed().into_iter().flat_map(|deed| &deed.recovery.roll);
         let belongs = view.seat(asker).is_some() || view.dropped(asker);
         let is_unknown = view.absentee(asker).is_none() && !view.barred.contains(asker);
         let is_behind = stretch.deed().is_none() && is_unknown && self.merged.contains(asker);
         if belongs || is_behind || roll.any(|entry| entry.seat.device == *asker) {
             return Some(Cow::Borrowed(stretch));
         }
-        let mut onward = self.closings().skip_while(|it| it.charter().branch_id != branch);
+        let mut onward = self.recoveries().skip_while(|it| it.charter().branch_id != branch);
         let end = onward.find(|it| it.removes(asker))?.until_bar_of(archive, asker)?;
         Some(if end.charter().branch_id == branch {
             Cow::Owned(end)
@@ -105,7 +105,7 @@ impl Trail {
         })
     }
 
-    /// The way on from view `have` of `branch`, through as many closings as `asker` may see and one
+    /// The way on from view `have` of `branch`, through as many recoveries as `asker` may see and one
     /// message holds.
     pub fn way_from(
         &self,
@@ -117,7 +117,7 @@ impl Trail {
         let stretch = self.end_of(archive, branch, asker, view)?;
         let first = stretch.from(have).or_else(|| stretch.approach(archive, have))?;
         let mut bytes = wire::encode(&first).len();
-        let later = self.closings().skip_while(|it| it.charter().branch_id != branch).skip(1);
+        let later = self.recoveries().skip_while(|it| it.charter().branch_id != branch).skip(1);
         let later = later.filter(|_| first.deed.is_some()).map_while(|it| {
             let stage =
                 self.end_of(archive, it.charter().branch_id, asker, view)?.from(ViewNumber(1))?;

@@ -43,7 +43,7 @@ pub enum Flaw {
     Fork,
     /// There is a vote in a view, though the one [`MAX_AHEAD`] before it is not chosen. Jumps rely on that.
     TooFarAhead,
-    /// A member is in a view, and does not know that it or its last life has voted there. Closings rely on that.
+    /// A member is in a view, and does not know that it or its last life has voted there. Recoveries rely on that.
     ForgottenVote,
 }
 

@@ -37,8 +37,8 @@ pub enum Rule {
     CancelsNotHeld,
     /// A hang-up ends any stay of its device.
     HangUpByDevice,
-    /// A closing forgets who has hung up.
-    ClosingForgets,
+    /// A recovery forgets who has hung up.
+    RecoveryForgets,
     /// Either branch may go into the other.
     RankAlone,
     /// The checker makes no allowance for old disks.

@@ -29,7 +29,7 @@ fn a_search_catches_each_weakened_rule() {
         (Rule::WinnerIsAll, "reh", Breach::RollKeepsLeaver),
         (Rule::CancelsNotHeld, "rcj", Breach::CancelledTicketHears),
         (Rule::HangUpByDevice, "rhjd", Breach::RollLosesName),
-        (Rule::ClosingForgets, "rhb", Breach::RollKeepsLeaver),
+        (Rule::RecoveryForgets, "rhb", Breach::RollKeepsLeaver),
         (Rule::RankAlone, "rx", Breach::BarLeftBehind),
         (Rule::DisksCannotForget, "oxr", Breach::BarLeftBehind),
         (Rule::UnsignedRows, "dxhf", Breach::CancelledTicketHears),

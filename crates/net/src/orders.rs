@@ -92,7 +92,7 @@ pub enum Fact<'a> {
     Status(&'a [u8]),
     /// The calls whose knocks pass.
     Gates(&'a [BranchId]),
-    /// Whether the others beat to us, which gives us a larger share of a crowded radio.
+    /// Whether the others beat to us, which gives us a larger share of a crowded wireless network.
     Hub(bool),
     /// Whether an entrant waits for the last member to get what we spread, and all have room for spares.
     Awaited(bool),

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// A device in more calls is laden.
 pub const FEW_CALLS: u32 = 4;
 /// At so many bits a second, a download takes about as long as a frame lasts.
-const FAST_RADIO: u32 = 4_000_000;
+const FAST_WIRELESS: u32 = 4_000_000;
 
 /// How hard the device's paths are pressed at one moment. The default is a wide, idle network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,7 +20,7 @@ pub struct Pressure {
     pub past: Past,
     /// Whether a queue of that minute was nearly full, however it was seen.
     pub filled: bool,
-    /// Whether a member who shares our radio has lately been heard.
+    /// Whether a member who shares our wireless network has lately been heard.
     pub shared: bool,
     /// Whether packets were dear when we last sent any: there was a cap, or our own were late.
     pub thin: bool,
@@ -42,14 +42,14 @@ impl Pressure {
     }
 
     /// Whether somebody else would send a long message better. Not if our cap is only the rate of a
-    /// fast radio that we share with them.
+    /// fast wireless network that we share with them.
     pub fn is_narrow(&self) -> bool {
         self.cap.is_some_and(|cap| self.is_narrow_at(cap.rate))
     }
 
     /// The same, of a neighbour whose cap is `rate`.
     pub fn is_narrow_at(&self, rate: u32) -> bool {
-        !self.shared || rate < FAST_RADIO
+        !self.shared || rate < FAST_WIRELESS
     }
 
     /// Whether nothing that has been seen speaks against a few more packets.
@@ -105,6 +105,6 @@ pub enum Past {
     Calm,
     /// One that no single stall would explain.
     Queued,
-    /// That, on a shared radio or nearly full. Even what people wait for is then spared.
+    /// That, on a shared wireless network or nearly full. Even what people wait for is then spared.
     Short,
 }

@@ -55,7 +55,7 @@ fn lists<T: Copy>(of: &[T]) -> Vec<Vec<T>> {
 fn all() -> Vec<Hearing> {
     use {Standing::*, Voice::*};
     let mut all = Vec::new();
-    for standing in [Joining, Returning, Seated, Frozen, VotedOut, Leaving] {
+    for standing in [Joining, Returning, Seated, NoMajority, VotedOut, Leaving] {
         for voice in [Quiet, Starting, Sent, Stopped, Held, NoMicrophone, NoSound] {
             for whys in lists(&WHYS).iter().filter(|it| standing != Returning || it.is_empty()) {
                 for extras in 0..5 {
@@ -132,7 +132,7 @@ fn no_two_sentences_disagree_and_each_is_true() {
             let says_no = NO.iter().any(|it| text.contains(it));
             assert!(!(says_yes || moods.contains(&Mood::Good)) || is_heard, "{text}");
             assert!(!says_no || !is_heard, "{text}");
-            let has_seat = matches!(standing, Standing::Seated | Standing::Frozen);
+            let has_seat = matches!(standing, Standing::Seated | Standing::NoMajority);
             assert!(says_yes || says_no || !has_seat, "{text}");
             for (by, of) in counts(&text, "Heard by ") {
                 assert_eq!(
@@ -142,9 +142,13 @@ fn no_two_sentences_disagree_and_each_is_true() {
                 );
             }
             for (together, seats) in counts(&text, "Cut off: ") {
-                assert!(2 * together <= seats && *standing == Standing::Frozen, "{text}");
+                assert!(2 * together <= seats && *standing == Standing::NoMajority, "{text}");
             }
-            assert_eq!(text.contains("Nobody can join"), *standing == Standing::Frozen, "{text}");
+            assert_eq!(
+                text.contains("Nobody can join"),
+                *standing == Standing::NoMajority,
+                "{text}"
+            );
             let is_whole = lost.is_empty() && !call.hearing.lacks_carrier;
             assert!(moods[0] != Mood::Good || is_whole && *standing == Standing::Seated, "{text}");
             assert!(lost.is_empty() || *standing != Standing::Seated || text.contains("1 lost"));
@@ -189,7 +193,7 @@ fn a_press_on_several_channels_is_good_only_if_each_hears_it() {
 
 #[test]
 fn status_calls_no_member_cut_off_who_still_has_its_majority() {
-    for (standing, is_said) in [(Standing::Seated, false), (Standing::Frozen, true)] {
+    for (standing, is_said) in [(Standing::Seated, false), (Standing::NoMajority, true)] {
         let refusal = Some(muster_node::Refusal::CutOff.into());
         let call = CallState { refusal, ..call(hearing(standing, Voice::Quiet, &[None; 2])) };
         assert_eq!(muster_session::wording::state(&call).contains("cut off"), is_said);

@@ -15,7 +15,7 @@ pub struct Button {
     pub state: Switch,
     /// Whether an urgent press is under way.
     pub urgent: bool,
-    /// The call that it talks on, by a name that outlasts a regroup or a closing.
+    /// The call that it talks on, by a name that outlasts a regroup or a recovery.
     pub call: Option<String>,
     #[serde(flatten)]
     pub banner: Banner,

@@ -194,7 +194,7 @@ fn people(
             away,
         }
     };
-    // After a regroup, or beside a frozen call, they may still be heard.
+    // After a regroup, or beside a call without a majority, they may still be heard.
     let dropped = |tag: &String| {
         let is_theirs = |id: &&String| tag.ends_with(&names::tag("", id));
         let speaking = call.playing.iter().filter(is_theirs).any(speaks);

@@ -37,7 +37,7 @@ pub enum Standing {
     Returning,
     Seated,
     /// It has a seat, but the call can let nobody in or out.
-    Frozen,
+    NoMajority,
     VotedOut,
     Leaving,
 }

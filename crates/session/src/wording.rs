@@ -516,7 +516,7 @@ pub fn state(call: &CallState) -> String {
         Some(why) if why.reason == Reason::NoCall => format!("{}: No call yet.", view.call_name),
         _ => format!("{}: {headline}. {detail}", tag(&view.call_name, &view.call)),
     }];
-    if call.hearing.standing == Standing::Frozen {
+    if call.hearing.standing == Standing::NoMajority {
         lines.push("If the others are gone for good, `muster regroup` starts afresh.".into());
     }
     if view.number > 0 {
@@ -556,7 +556,7 @@ pub fn state(call: &CallState) -> String {
     lines.extend(call.warnings());
     let dropped = Vec::from_iter(call.dropped.iter().map(|it| call.title_of_dropped(it)));
     lines.extend((!dropped.is_empty()).then(|| format!("Dropped: {}.", list(&dropped))));
-    // The peer says that as soon as a voter is slow, before the call is known to be frozen.
+    // The peer says that as soon as a voter is slow, before the call is known to lack a majority.
     let is_early =
         |why: &Failure| why.reason == Reason::CutOff && call.hearing.standing == Standing::Seated;
     lines.extend(

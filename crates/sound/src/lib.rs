@@ -62,8 +62,8 @@ pub struct Sound {
     also: Mutex<Vec<BranchId>>,
     /// For [`Mouth::cut`], in microseconds: the peer's thread must not wait for the encoder.
     mark: AtomicU64,
-    /// For [`Mouth::set_rung`]: the last frame that was sent, and the lowest rung of its calls.
-    rung: Mutex<(u32, usize)>,
+    /// For [`Mouth::set_bitrate_level`]: the last frame that was sent, and the lowest bitrate level of its calls.
+    bitrate_level: Mutex<(u32, usize)>,
     sent: Mutex<Option<holes::Sent>>,
     /// When the microphone last gave a block, in microseconds.
     captured_at: AtomicU64,
@@ -172,7 +172,7 @@ impl Sound {
             mouth: Mutex::default(),
             also: Mutex::default(),
             mark: AtomicU64::new(0),
-            rung: Mutex::new((0, muster_voice::FRAME_BYTES)),
+            bitrate_level: Mutex::new((0, muster_voice::FRAME_BYTES)),
             sent: Mutex::default(),
             fills_until: Mutex::default(),
             blocked_since: Mutex::default(),
@@ -308,7 +308,7 @@ impl Sound {
     fn mouth(&self) -> MutexGuard<'_, Mouth> {
         let mut mouth = lock(&self.mouth);
         mouth.cut(Time::from_micros(self.mark.load(Ordering::Relaxed)));
-        mouth.set_rung(lock(&self.rung).1);
+        mouth.set_bitrate_level(lock(&self.bitrate_level).1);
         mouth
     }
 

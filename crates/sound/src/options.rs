@@ -17,7 +17,7 @@ pub struct SoundOptions {
     /// Talk from a WAV file, with no button; - reads live raw PCM from standard input
     #[arg(long, value_name = "FILE", conflicts_with = "add")]
     pub mic: Option<PathBuf>,
-    /// Let this gateway follow a member's regroup even when it has no key, as after a restart in a frozen call
+    /// Let this gateway follow a member's regroup even when it has no key, as after a restart in a call without a majority
     #[arg(long, requires = "mic")]
     pub follow_without_key: bool,
     /// Record to a new WAV file; - writes raw PCM to standard output, and events to standard error

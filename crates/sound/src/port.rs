@@ -65,8 +65,11 @@ impl SoundPort for Sound {
     }
 
     fn step(&self, sequence: u32, bytes: usize) {
-        let mut rung = lock(&self.rung);
-        *rung = (sequence, if rung.0 == sequence { rung.1.min(bytes) } else { bytes });
+        let mut bitrate_level = lock(&self.bitrate_level);
+        *bitrate_level = (
+            sequence,
+            if bitrate_level.0 == sequence { bitrate_level.1.min(bytes) } else { bytes },
+        );
     }
 
     fn handle_calls(&self, has_calls: bool, has_company: bool) {

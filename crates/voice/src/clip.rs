@@ -13,7 +13,7 @@ pub(crate) const MAX_STEP: u32 = 100;
 /// So many missing frames in a row are made up. The rest of a hole is silent.
 const MAX_CONCEALED: usize = 5;
 /// The bytes of each frame of a clip that is [packed](Clip::pack).
-const PACKED: usize = muster_media::RUNGS[1];
+const PACKED: usize = muster_media::BITRATE_LEVELS[1];
 
 /// The frames of one stretch of talk, by number.
 #[derive(Clone, Default)]

@@ -1,13 +1,13 @@
 //! Opus, as Muster uses it: wideband speech, each full frame with a rough copy of the one before.
 //! A steady tone goes in the music mode instead, since the speech mode leaves holes in it.
 
-use muster_media::RUNGS;
+use muster_media::BITRATE_LEVELS;
 use opus_pure::{Application, Bandwidth, OpusDecoder, OpusEncoder, RateControl, Signal, packet};
 
 use crate::{FRAME, RATE};
 
 /// The size of every frame, silent or not, unless the network has no room for that.
-pub const FRAME_BYTES: usize = RUNGS[0];
+pub const FRAME_BYTES: usize = BITRATE_LEVELS[0];
 /// Sets the share of each frame that goes to the copy.
 const EXPECTED_LOSS_PERCENT: i32 = 10;
 /// Levels under 3 often fail to fit a sudden loud sound into its frames, and then drop or overshoot it.
@@ -52,9 +52,9 @@ impl Encoder {
 }
 
 /// The band of a frame of so many `bytes`, and its first byte for mono speech and music of 20 ms, less
-/// two bits of framing. The lowest rung is easier to follow with all its bits spent below 4 kHz.
+/// two bits of framing. The lowest level is easier to follow with all its bits spent below 4 kHz.
 fn band(bytes: usize) -> (Bandwidth, [u8; 2]) {
-    match bytes < RUNGS[1] {
+    match bytes < BITRATE_LEVELS[1] {
         true => (Bandwidth::Narrowband, [1 << 3, 19 << 3]),
         false => (Bandwidth::Wideband, [9 << 3, 23 << 3]),
     }
@@ -110,7 +110,7 @@ impl Decoder {
 /// Whether `payload` could have come from an [`Encoder`]. Almost any bytes are valid Opus, and
 /// decode to loud noise, so this is much stricter than the decoder.
 pub fn is_voice(payload: &[u8]) -> bool {
-    RUNGS.contains(&payload.len())
+    BITRATE_LEVELS.contains(&payload.len())
         && band(payload.len()).1.contains(&(payload[0] & !3))
         && packet::frame_count(payload).is_ok_and(|count| count == 1)
         && payload.iter().any(|byte| *byte != payload[0])

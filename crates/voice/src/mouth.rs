@@ -37,7 +37,7 @@ pub struct Mouth {
     newest_mark: Time,
     spurt: Option<Spurt>,
     squelch: Option<Squelch>,
-    rung: Option<usize>,
+    bitrate_level: Option<usize>,
     /// Until then the microphone is in use, and a message waits.
     live_until: Time,
     /// While there is one, the message counts the periods, and the microphone does not.
@@ -82,9 +82,9 @@ impl Mouth {
         }
     }
 
-    /// Gives the frames from now on so many `bytes`, which is one of [`muster_media::RUNGS`].
-    pub fn set_rung(&mut self, bytes: usize) {
-        self.rung = Some(bytes);
+    /// Gives the frames from now on so many `bytes`, which is one of [`muster_media::BITRATE_LEVELS`].
+    pub fn set_bitrate_level(&mut self, bytes: usize) {
+        self.bitrate_level = Some(bytes);
     }
 
     /// Says whether silence is left unsent. At first it is sent, as it is under a person's button.
@@ -147,7 +147,7 @@ impl Mouth {
         self.count_pause(now);
         self.message.take_if(|(to, voice)| *to != branch_id || voice.began < self.newest_mark);
         let (_, voice) = self.message.get_or_insert_with(|| (branch_id, Voice::new(now)));
-        let spoken = voice.encode(branch_id, self.sequence, samples, self.rung);
+        let spoken = voice.encode(branch_id, self.sequence, samples, self.bitrate_level);
         self.sequence = self.sequence.saturating_add(1);
         self.unused = self.sequence;
         Some(Vec::from_iter(spoken))
@@ -186,7 +186,12 @@ impl Mouth {
             let voice = spurt.voice.get_or_insert_with(|| Voice::new(from));
             voice.began = voice.began.min(from);
             (self.sequence, self.unused) = (self.unused, self.unused.saturating_add(1));
-            frames.extend(voice.encode(spurt.branch_id, self.sequence, &samples, self.rung));
+            frames.extend(voice.encode(
+                spurt.branch_id,
+                self.sequence,
+                &samples,
+                self.bitrate_level,
+            ));
         }
     }
 }
@@ -201,9 +206,9 @@ impl Voice {
         branch_id: BranchId,
         sequence: u32,
         samples: &[f32],
-        rung: Option<usize>,
+        bitrate_level: Option<usize>,
     ) -> Option<Spoken> {
-        let payload = self.encoder.encode(samples, rung.unwrap_or(FRAME_BYTES))?;
+        let payload = self.encoder.encode(samples, bitrate_level.unwrap_or(FRAME_BYTES))?;
         Some(Spoken { branch_id, frame: Frame { sequence, payload }, began: self.began })
     }
 }

@@ -20,7 +20,7 @@ pub(super) struct SyntheticVoice {
     end: u32,
     /// The first frame of the last press, unless the speaker has been too late for some of it.
     began: Option<u32>,
-    /// The size of the last frame that was fitted to a rung.
+    /// The size of the last frame that was fitted to a bitrate level.
     bytes: usize,
     awaited: Vec<(Awaited, Time)>,
 }
@@ -62,9 +62,9 @@ impl SyntheticVoice {
         (sequence < self.end).then(|| record::frame(me, part.call, sequence, part.frames.bytes))
     }
 
-    /// Cuts `frame` to a `rung`. True if the one before had another size.
-    pub fn fit(&mut self, frame: &mut Frame, rung: usize) -> bool {
-        frame.payload.truncate(rung);
+    /// Cuts `frame` to a `bitrate_level`. True if the one before had another size.
+    pub fn fit(&mut self, frame: &mut Frame, bitrate_level: usize) -> bool {
+        frame.payload.truncate(bitrate_level);
         std::mem::replace(&mut self.bytes, frame.payload.len()) != frame.payload.len()
     }
 

@@ -24,9 +24,9 @@ pub fn check(case: &Case, findings: &mut Findings) {
     for first in chain.commits.iter().filter(|it| it.id.number == 1 && in_good_standing(it.by)) {
         let known = known_bars(case, first.by, cast[first.by].part.life_at(first.at));
         let known = known.iter().filter(|(_, since)| **since < first.at);
-        // A closing's bars are those that its call has voted, and its founder has no say in them.
+        // A recovery's bars are those that its call has voted, and its founder has no say in them.
         let (parent, closes) =
-            (first.view.charter.ancestors.first(), chain.follows_closing(first.branch_id));
+            (first.view.charter.ancestors.first(), chain.follows_recovery(first.branch_id));
         let closed =
             parent.and_then(|(branch_id, parting)| chain.get(*branch_id, parting.number.0));
         let owed = |device| !closes || closed.is_none_or(|it| it.view.barred.contains(device));
@@ -88,9 +88,9 @@ fn leak(
         return Some("whom it knew to be barred");
     }
 
-    // All the first seats of a closing's successor signed, and were in one call before.
+    // All the first seats of a recovery's successor signed, and were in one call before.
     let together = view.seats.get(&speaker)?.since.max(view.seats[&listener].since);
-    if together == 1 && chain.follows_closing(lane.branch_id) {
+    if together == 1 && chain.follows_recovery(lane.branch_id) {
         return None;
     }
     // That call's own vote may admit anybody whose bar has gone with the disks that held it. Those
@@ -99,7 +99,7 @@ fn leak(
         let bars = known_bars(case, who, cast[who].part.life_at(lane.used.start));
         bars.get(device).is_some_and(|since| *since <= lane.used.start)
     };
-    let has_signed = view.seats[&speaker].since == 1 && chain.follows_closing(lane.branch_id);
+    let has_signed = view.seats[&speaker].since == 1 && chain.follows_recovery(lane.branch_id);
     let ancestors = &view.view.charter.ancestors;
     let is_of_its_line = |it: &&Commit| {
         it.branch_id == lane.branch_id
@@ -121,21 +121,21 @@ fn leak(
     let pressed = presses.next_back().filter(|_| !asked)?;
     let moved = notes.clone().rfind(|it| it.note == Note::Moved(lane.branch_id))?.at;
     let was_agreed = |from, to, at| was_voted(case, notes.clone(), from, to, at);
-    // A closing or a vote may have taken it elsewhere since the press.
+    // A recovery or a vote may have taken it elsewhere since the press.
     let on_the_way = notes.clone().filter(|it| (pressed.at..moved).contains(&it.at));
     let from = on_the_way.fold(pressed.branch_id, |from, noted| match noted.note {
         Note::Moved(to)
             if noted.branch_id == from
-                && (chain.follows_closing(to) || was_agreed(from, to, noted.at)) =>
+                && (chain.follows_recovery(to) || was_agreed(from, to, noted.at)) =>
         {
             to
         }
         _ => from,
     });
-    // So may a closing that it had no seat in, if the listener was a member of the view that closed.
+    // So may a recovery that it had no seat in, if the listener was a member of the view that closed.
     let parent = view.view.charter.ancestors.first().filter(|(branch_id, _)| *branch_id == from);
     let closed = parent.and_then(|(branch_id, parting)| chain.get(*branch_id, parting.number.0));
-    if chain.follows_closing(lane.branch_id)
+    if chain.follows_recovery(lane.branch_id)
         && closed.is_some_and(|it| it.seats.contains_key(&listener))
     {
         return None;

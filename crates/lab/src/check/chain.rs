@@ -26,7 +26,7 @@ pub struct Commits {
     numbered: BTreeMap<(BranchId, u32), usize>,
 }
 
-/// A vote for a list. Until its fate is known, a closing must account for that list too.
+/// A vote for a list. Until its fate is known, a recovery must account for that list too.
 pub struct ListVote {
     pub at: Micros,
     pub voter: CastIndex,
@@ -96,8 +96,8 @@ impl Commits {
         self.numbered.get(&(branch_id, number)).map(|&at| &self.commits[at])
     }
 
-    /// Only a closing gives a first view a step.
-    pub fn follows_closing(&self, branch_id: BranchId) -> bool {
+    /// Only a recovery gives a first view a step.
+    pub fn follows_recovery(&self, branch_id: BranchId) -> bool {
         self.get(branch_id, 1).is_some_and(|first| first.view.step.0 != [0; 32])
     }
 

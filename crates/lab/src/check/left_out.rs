@@ -52,7 +52,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
     }
 }
 
-/// A closing gathers its signers while the members of the view that seats `who` restart one after
+/// A recovery gathers its signers while the members of the view that seats `who` restart one after
 /// another. It is under way while all are there, though it may fail, and then has the limit of progress.
 fn is_overdue(case: &Case, who: CastIndex, wait: &Range<Micros>) -> bool {
     let Case { cast, chain, world, .. } = case;
@@ -64,9 +64,9 @@ fn is_overdue(case: &Case, who: CastIndex, wait: &Range<Micros>) -> bool {
     let signers = || own.iter().flat_map(|view| view.seats.keys().copied());
     let restarts = signers().flat_map(|it| &cast[it].part.restarts).map(|(at, _)| *at..at + 1);
     let all_there = |epoch: &Period| own.is_some() && signers().all(|it| epoch.reach(who, it));
-    let closing = world.when(wait.clone(), all_there);
-    let rest = Spans::from_iter([wait.clone()]).without(&closing).without(&restarts.collect());
-    rest.iter().any(|it| it.end - it.start > TOLD_WITHIN) || world.overdue(&closing).is_some()
+    let recovery = world.when(wait.clone(), all_there);
+    let rest = Spans::from_iter([wait.clone()]).without(&recovery).without(&restarts.collect());
+    rest.iter().any(|it| it.end - it.start > TOLD_WITHIN) || world.overdue(&recovery).is_some()
 }
 
 /// When `who` reached no quorum, but on good links reached `other`, who held a call. Those who could

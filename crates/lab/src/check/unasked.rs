@@ -1,5 +1,5 @@
 //! Nothing happens unasked beside a frozen call. A device that holds a call gets a seat in another, or
-//! takes its person there, only by consent to that very call: its person's act, a closing or its
+//! takes its person there, only by consent to that very call: its person's act, a recovery or its
 //! call's vote. Before that vote, a member of a quorum may take a seat in which it is not heard.
 //! And no call opens by itself in reach of a frozen one.
 
@@ -84,7 +84,7 @@ fn flaws(
     flaws
 }
 
-/// Whether `view` is the first after a closing that needed `who`: a member of the closed view, or of a
+/// Whether `view` is the first after a recovery that needed `who`: a member of the closed view, or of a
 /// list that was voted for on top of it.
 fn is_heir(case: &Case, who: CastIndex, view: &Commit) -> bool {
     let chain = case.chain;
@@ -94,7 +94,7 @@ fn is_heir(case: &Case, who: CastIndex, view: &Commit) -> bool {
         let mut voted = chain.intents.get(&closed.id.hash).into_iter().flatten();
         closed.seats.contains_key(&who) || voted.any(|it| it.list.iter().any(|it| it.0 == who))
     };
-    view.id.number == 1 && chain.follows_closing(view.branch_id) && closed.is_some_and(lists)
+    view.id.number == 1 && chain.follows_recovery(view.branch_id) && closed.is_some_and(lists)
 }
 
 /// Somebody with a seat in a call that had no quorum, whom `who` reached on good links until `at`.

@@ -18,12 +18,12 @@ impl LifeRecord {
     }
 
     /// The sizes of its own frames, if those step down, each with the first sequence number that has it.
-    pub fn rungs(&self) -> Vec<(u32, usize)> {
-        let rung = |entry| match entry {
-            RecordEntry::Rung { from, bytes, .. } => Some((from, bytes)),
+    pub fn bitrate_levels(&self) -> Vec<(u32, usize)> {
+        let bitrate_level = |entry| match entry {
+            RecordEntry::BitrateLevel { from, bytes, .. } => Some((from, bytes)),
             _ => None,
         };
-        entries(&self.bytes).filter_map(rung).collect()
+        entries(&self.bytes).filter_map(bitrate_level).collect()
     }
 
     /// Each frame of `speaker` that was decrypted, in that order: its sequence number, and the

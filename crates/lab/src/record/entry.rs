@@ -56,7 +56,7 @@ pub(crate) enum RecordEntry<'a> {
     /// Something about an alert or a text.
     Memo(CallIndex, NoteId, Memo),
     /// From this sequence number on, frames that step down have this size.
-    Rung { call: CallIndex, from: u32, bytes: usize },
+    BitrateLevel { call: CallIndex, from: u32, bytes: usize },
     /// The person has looked at their screen. With nothing, it was as at the last look.
     Look(CallIndex, Option<Shown>),
     /// Something about an order.

@@ -122,8 +122,8 @@ impl<S: Sink> Recorder<S> {
     }
 
     /// From frame `from` on, this peer's frames in `call` have so many `bytes`.
-    pub fn rung(&mut self, call: CallIndex, from: u32, bytes: usize) {
-        self.out.put(&RecordEntry::Rung { call, from, bytes });
+    pub fn bitrate_level(&mut self, call: CallIndex, from: u32, bytes: usize) {
+        self.out.put(&RecordEntry::BitrateLevel { call, from, bytes });
     }
 
     /// The person has looked at what their screen says of `call`. Gives that, if it has changed.

@@ -233,7 +233,7 @@ fn newcomers_are_rid_of_one_persons_bar_by_joining_again_and_saying_no() {
 
 /// Only person 0 knows of the bar, and is asking about it as the call closes.
 #[test]
-fn a_restart_forgets_nobody_who_was_named_as_barred_at_a_closing() {
+fn a_restart_forgets_nobody_who_was_named_as_barred_at_a_recovery() {
     let mut site = after_an_expulsion(6, 1);
     gather(&mut site, "3-5");
     let closed = site.join_channel("0", MED, WithCompany).advance(3_000).branch_ids(3);

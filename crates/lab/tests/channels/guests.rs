@@ -278,7 +278,7 @@ fn a_cancelled_ticket_does_not_clear_a_guest_whose_hang_up_was_not_heard() {
 }
 
 #[test]
-fn nor_one_who_has_missed_a_closing() {
+fn nor_one_who_has_missed_a_recovery() {
     let mut site = next_shift(1);
     invite(&mut site, 2, 5).split(&["0-4", "5"]).advance(4_000);
     let cancelled = site.restart("2-4", "intact").advance(8_000).invite(3);

@@ -221,7 +221,7 @@ fn guests_warn_a_later_guest_when_no_card_holder_is_left() {
 /// Only person 0 knows of the bar, and has asked in vain. Its disk is lost, and persons 2 and 3 are dropped
 /// before the call closes.
 #[test]
-fn no_microphone_follows_a_closing_to_somebody_whom_a_member_has_named_as_barred() {
+fn no_microphone_follows_a_recovery_to_somebody_whom_a_member_has_named_as_barred() {
     for_seeds(0..4, |seed| {
         let mut site = site(6, seed);
         gather(&mut site, "0-2");

@@ -36,7 +36,7 @@ found! {
     strangers_beside_a_thief;
 }
 
-/// It is a whole scenario of the search, which has the thief beside a closing on this seed.
+/// It is a whole scenario of the search, which has the thief beside a recovery on this seed.
 #[test]
 fn a_call_closes_though_a_thief_speaks_for_a_signer() {
     let report = crate::play(crate::load("thief_speaks_for_a_signer", None));

@@ -100,7 +100,7 @@ fn a_minority_s_yeses_expel_nobody_by_a_regroup() {
 }
 
 #[test]
-fn a_vote_outlasts_a_closing_that_somebody_signs_on_a_spare() {
+fn a_vote_outlasts_a_recovery_that_somebody_signs_on_a_spare() {
     let mut call = Incident::by_hand(5);
     gather(call.issue_cards("0-4", &[]), 5, false);
     let ticket = call.advance(1_000).invite(0);

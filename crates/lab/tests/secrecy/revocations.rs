@@ -119,7 +119,7 @@ fn a_revoked_devices_ticket_admits_nobody_whoever_leads() {
 }
 
 #[test]
-fn nor_does_one_that_it_gave_out_before_a_closing() {
+fn nor_does_one_that_it_gave_out_before_a_recovery() {
     let mut call = with_guests(2, 3);
     let ticket = call.invite(LOST);
     call.restart("1", "intact").advance(500).becomes_call_of("0,1", 5_000).advance(20_000);

@@ -58,7 +58,7 @@ fn a_cancel_spares_whoever_its_own_side_had_seated_and_the_rest_need_one_tap() {
 }
 
 #[test]
-fn a_closing_does_not_make_good_a_ticket_that_was_used_after_its_cancel() {
+fn a_recovery_does_not_make_good_a_ticket_that_was_used_after_its_cancel() {
     let (mut call, ticket) = regrouped();
     enter(cancel(&mut call, 0), &ticket).restart("3-5", "intact").advance(5_000);
     assert_eq!(merged(&mut call), 5);
@@ -75,7 +75,7 @@ fn nor_does_another_regroup() {
 }
 
 #[test]
-fn a_ticket_that_nobody_has_cancelled_is_good_through_a_closing() {
+fn a_ticket_that_nobody_has_cancelled_is_good_through_a_recovery() {
     let (mut call, _) = regrouped();
     // They now hold the secret of no ticket that the others have open.
     let ticket = call.restart("3,4", "intact").advance(5_000).invite(3);

@@ -75,7 +75,7 @@ impl Layout {
         assert!(gap <= 500, "a gap of {gap} ms in {self:?}");
     }
 
-    /// Everybody restarts, and the call must go on as the one successor that a closing makes.
+    /// Everybody restarts, and the call must go on as the one successor that a recovery makes.
     #[track_caller]
     fn assert_outlives_a_blackout(&self, call: &mut Incident) {
         let all = self.all();

@@ -2,11 +2,11 @@
 //!
 //! `MUSTER_SEEDS=FROM..TO` plays other seeds, and `MUSTER_TIMELINE=views` shows what happens.
 
-mod closings;
 mod disks;
 mod layouts;
 mod merges;
 mod newcomers;
 mod open;
+mod recoveries;
 #[path = "../seeds/mod.rs"]
 mod seeds;

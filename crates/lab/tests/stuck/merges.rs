@@ -24,7 +24,7 @@ pub fn expel(call: &mut Incident, voters: impl IntoIterator<Item = usize>, subje
     }
 }
 
-/// The merge waits for people to answer about a bar. The other call has more closings behind it.
+/// The merge waits for people to answer about a bar. The other call has more recoveries behind it.
 #[test]
 fn a_scout_that_restarts_is_back_in_its_own_call() {
     for_seeds(0..4, |seed| {

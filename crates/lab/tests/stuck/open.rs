@@ -8,7 +8,7 @@ use crate::disks::call_of;
 const STUCK: &str = "Calls stay stuck or apart";
 
 #[test]
-fn a_signer_who_misses_the_end_of_a_closing_and_hangs_up_freezes_nobody() {
+fn a_signer_who_misses_the_end_of_a_recovery_and_hangs_up_freezes_nobody() {
     muster_known::issue(STUCK, "the call is frozen", || {
         let (mut call, _) = call_of(2, 1);
         let closed = call.make("0,1", "kill").restart("0,1", "intact").branch_ids(0);

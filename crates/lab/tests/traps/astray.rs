@@ -74,7 +74,7 @@ fn a_member_who_cannot_seat_somebody_is_told_within_a_second_of_losing_its_partn
 }
 
 #[test]
-fn one_of_two_who_asks_again_at_any_moment_of_their_closing_does_not_freeze_it() {
+fn one_of_two_who_asks_again_at_any_moment_of_their_recovery_does_not_freeze_it() {
     for after in (0..120).step_by(10) {
         let mut call = call_by_hand(2);
         let ticket = call.invite(0);

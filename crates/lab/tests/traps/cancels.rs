@@ -1,4 +1,4 @@
-//! A cancel closes every ticket that was given out before it, and a closing closes none.
+//! A cancel closes every ticket that was given out before it, and a recovery closes none.
 
 use muster_lab::sim::Incident;
 use muster_node::{Ending, Refusal, Ticket};

@@ -143,7 +143,7 @@ fn a_successor_merges_by_the_chain_from_where_it_parted() {
 
 /// The second blackout leaves the first call's chain in no memory, and its own file is gone.
 #[test]
-fn a_minority_follows_two_closings_though_the_majority_was_replaced_before_them() {
+fn a_minority_follows_two_recoveries_though_the_majority_was_replaced_before_them() {
     let (mut call, _) = long_apart(0, 100);
     for _ in 0..2 {
         call.restart("0-6", "intact").becomes_call_of("0-6", 2_000).advance(20_000);
@@ -152,7 +152,7 @@ fn a_minority_follows_two_closings_though_the_majority_was_replaced_before_them(
 }
 
 #[test]
-fn the_trail_of_a_closing_outlives_its_signers() {
+fn the_trail_of_a_recovery_outlives_its_signers() {
     let mut call = call_by_hand(4);
     churn_views(call.split(&["0-2,4-6", "3"]).advance(3_000), 0, 20);
     call.advance(200).restart("0-2", "intact").becomes_call_of("0-2", 2_000);
@@ -168,7 +168,7 @@ fn is_unproven(call: &mut Incident, peer: usize) -> bool {
     call.status(peer).unwrap().refusal == Some(Refusal::Unproven)
 }
 
-/// Peer 1 has forgotten the call and joined again, and its closing needs peer 0, whose disk is old.
+/// Peer 1 has forgotten the call and joined again, and its recovery needs peer 0, whose disk is old.
 #[test]
 fn a_regroup_brings_together_a_frozen_call_and_a_member_for_whom_it_has_no_chain() {
     let mut call = call_by_hand(2);
@@ -249,7 +249,7 @@ fn apart_through(call: &mut Incident, plan: &str) -> String {
 }
 
 #[test]
-fn a_minority_follows_a_closing_though_the_majority_was_replaced_before_and_after_it() {
+fn a_minority_follows_a_recovery_though_the_majority_was_replaced_before_and_after_it() {
     for plan in ["tttcttt", "ttcttt", "tcttt", "tttctttcttt"] {
         let mut call = call_by_hand(5);
         let rest = apart_through(&mut call, plan);

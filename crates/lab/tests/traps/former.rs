@@ -36,7 +36,7 @@ fn a_thief_cannot_revive_a_call_that_has_just_closed() {
 
 /// A call of two cannot expel, so its founder would otherwise be silent there for good.
 #[test]
-fn a_closing_gives_no_seat_to_somebody_whom_its_founder_knows_to_be_barred() {
+fn a_recovery_gives_no_seat_to_somebody_whom_its_founder_knows_to_be_barred() {
     let mut call = call_by_hand(5);
     call.split(&["0-2", "3", "4"]).advance(3_000);
     move_to_expel(&mut call, 0, 4);

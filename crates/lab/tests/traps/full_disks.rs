@@ -36,7 +36,7 @@ fn regroup(call: &mut Incident, people: &[usize]) {
 }
 
 #[test]
-fn it_talks_on_after_a_closing() {
+fn it_talks_on_after_a_recovery() {
     let mut call = call_by_hand(3);
     fill(&mut call).restart("0,2", "intact").advance(500).becomes_call_of("0-2", 4_500);
     talks_on_unsaved(&mut call, "0-2");

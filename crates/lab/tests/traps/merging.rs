@@ -146,7 +146,7 @@ fn a_successor_is_told_of_a_relative_of_strangers_and_merges_by_one_ticket() {
     let mut call = call_by_hand(3);
     call.split(&["0", "1", "2"]).advance(3_000);
     regroup(&mut call, &[1, 2]);
-    // The closing makes it the one that gives way.
+    // The recovery makes it the one that gives way.
     call.advance(5_000).restart("0", "empty").restart("1", "intact").advance(500);
     for (host, sides, leaver) in [(1, ["0,1", "2"], 0), (2, ["0,2", "1"], 2)] {
         let ticket = call.split(&sides).invite(host);
@@ -396,9 +396,9 @@ fn a_regroup_towards_a_call_that_has_just_merged_away_goes_straight_to_the_winne
     }
 }
 
-/// The mover's trail of closings does not go along into the winner.
+/// The mover's trail of recoveries does not go along into the winner.
 #[test]
-fn whoever_has_missed_a_closing_and_then_a_merge_follows_unasked() {
+fn whoever_has_missed_a_recovery_and_then_a_merge_follows_unasked() {
     let mut call = call_by_hand(8);
     call.make("6,7", "kill").split(&["0,1", "2-5"]).advance(4_000);
     regroup(&mut call, &[0, 1, 2, 3, 4, 5]);

@@ -71,10 +71,10 @@ fn a_frame_that_comes_through_two_calls_plays_once_however_late_the_second_copy_
     held.into_iter().for_each(|late| deliver(&mut call, late));
 }
 
-/// A speaker counts its frames from 0 at each start. Peer 2's second life talks through a closing, so
+/// A speaker counts its frames from 0 at each start. Peer 2's second life talks through a recovery, so
 /// peer 0 remembers those numbers when the third begins.
 #[test]
-fn a_member_who_restarts_again_after_a_closing_is_heard_as_soon_as_it_is_seated() {
+fn a_member_who_restarts_again_after_a_recovery_is_heard_as_soon_as_it_is_seated() {
     let mut call = call_by_hand(3);
     call.make("1,2", "restart").becomes_call_of("0-2", 5_000).advance(1_000);
     call.make("2", "restart").advance(300).listen().advance(4_000);

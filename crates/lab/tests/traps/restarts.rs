@@ -1,7 +1,7 @@
 //! Peers that come back, and may have forgotten what they said.
 
-mod closing;
 mod old_disks;
+mod recovery;
 
 use muster_lab::sim::Incident;
 use muster_node::{Event, Phase, Trace};

@@ -23,7 +23,7 @@ fn a_cancelled_ticket_stays_so_through_two_blackouts_and_a_merge() {
 }
 
 #[test]
-fn a_vote_to_expel_goes_on_after_a_closing() {
+fn a_vote_to_expel_goes_on_after_a_recovery() {
     let mut call = call_by_hand(5);
     let before = call.branch_ids(0);
     move_to_expel(&mut call, 0, 4);
@@ -171,9 +171,9 @@ fn a_vote_to_expel_that_failed_while_its_askers_were_off_does_not_come_back_with
     assert!((0..5).all(|peer| call.status(peer).unwrap().polls.is_empty()));
 }
 
-/// Peer 0 leads, and so founds the closing's successor if it may.
+/// Peer 0 leads, and so founds the recovery's successor if it may.
 #[test]
-fn a_closing_bars_whoever_was_voted_out_beside_a_full_disk_whichever_of_the_three_leads() {
+fn a_recovery_bars_whoever_was_voted_out_beside_a_full_disk_whichever_of_the_three_leads() {
     for (asker, full, subject) in [(0, 1, 2), (1, 0, 2), (1, 2, 0)] {
         let mut call = call_by_hand(3);
         call.step(&format!("do = 'disk', who = '{full}', full = true"));

@@ -17,7 +17,7 @@ const MAX_MAPPED: usize = 2;
 const MAX_OWN: usize = 3;
 /// While audio takes the link, a whole turn takes less than the 30 s for which a NAT commonly keeps a hole open.
 pub(super) const MAX_GAP: Duration = ms(4_000);
-/// The second is for where many pairs share a radio.
+/// The second is for where many pairs share a wireless network.
 const MIN_GAP: [Duration; 2] = [ms(100), ms(400)];
 
 /// Where this peer is.

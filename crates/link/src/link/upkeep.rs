@@ -17,7 +17,7 @@ const KEEP_ALIVE: Duration = ms(20_000);
 /// How often the direct path is tried while a relay carries our media.
 const IN_USE: Duration = ms(400);
 /// The time between the first probes of different links, when all are tried. Where that would fill a
-/// radio, they are no closer than those that will keep the paths open.
+/// wireless network, they are no closer than those that will keep the paths open.
 const STAGGER: Duration = ms(15);
 /// A beat asks for a reply if the peer has sent no pulse for this long, since reports need one.
 const REFRESH: Duration = ms(10_000);
@@ -101,8 +101,8 @@ impl Link {
         composed
     }
 
-    /// Whether `path` would take our audio off a relay, where it costs our radio twice the air. That must
-    /// not wait for the radio to have room.
+    /// Whether `path` would take our audio off a relay, where it costs our wireless network twice the air. That must
+    /// not wait for the wireless network to have room.
     fn saves_air(&self, now: Time, path: Path, common: &Common) -> bool {
         matches!(path, Path::Direct(_))
             && self.paths.relay().is_some()

@@ -95,7 +95,7 @@ impl Links {
     }
 
     /// Whether we had the last bundle of the member in `slot` as our site's envoy, and so search for all.
-    /// Only a cut comes with no warning, so that is not if it or the radio had begun to queue.
+    /// Only a cut comes with no warning, so that is not if it or the wireless network had begun to queue.
     fn searches_for_site(&self, now: Time, slot: Slot) -> bool {
         let Link { passed_at, audio_came_at, .. } = self.table[slot];
         passed_at.is_some_and(|at| now - at < RECENT)
@@ -238,7 +238,7 @@ impl Links {
         }
     }
 
-    /// The size of the call, for a search. Guests and past lives relay nothing, but take a shared radio's air.
+    /// The size of the call, for a search. Guests and past lives relay nothing, but take a shared wireless network's air.
     pub(super) fn size(&self, now: Time) -> usize {
         let shared = self.pressure(now).shared;
         self.links().filter(|(_, link)| shared || link.is_member()).count()

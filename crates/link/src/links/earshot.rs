@@ -12,7 +12,7 @@ use crate::group::{Cargo, Group, PAUSE};
 use crate::link::{FAR, FEW, Link, Need};
 use crate::table::Slot;
 
-/// Others' multicast that is this fresh shows that the radio carries it.
+/// Others' multicast that is this fresh shows that the wireless network carries it.
 pub(super) const JUST_NOW: Duration = ms(60);
 /// A talk that goes on brings a multicast within this time.
 pub(super) const FLOWING: Duration = ms(120);
@@ -176,7 +176,7 @@ impl Links {
         let link = &mut self.table[slot];
         // A link's own estimate may have been made behind a queue.
         let is_far = link.round_trip(&self.common).mean.min(self.witnesses.least_trip()) > FAR;
-        // A packet for each listener of a chorus would only fill the radio again.
+        // A packet for each listener of a chorus would only fill the wireless network again.
         let is_far = is_far && !(is_chorus && self.common.uplink.pressure(now).filled);
         let is_far = is_far && !must_multicast;
         let multicasts = |group: &&mut Box<Group>| group.is_in_talk(now) && relied_on && !queued;
@@ -188,7 +188,7 @@ impl Links {
         }
     }
 
-    /// Whether the radio carries others' multicast, and a packet for each listener would fill it.
+    /// Whether the wireless network carries others' multicast, and a packet for each listener would fill it.
     fn must_multicast(&self, now: Time) -> bool {
         self.hears_multicast(now) && self.site_mates() > LARGE_CAMP
     }

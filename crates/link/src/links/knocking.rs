@@ -55,7 +55,7 @@ impl Links {
 
     /// See [`muster_net::Net::answer`].
     pub fn answer(&mut self, now: Time, knock: Knock, payload: &[u8]) {
-        // Answers are not paced, and a knock is soon repeated. But on a shared radio it is the answer
+        // Answers are not paced, and a knock is soon repeated. But on a shared wireless network it is the answer
         // that stops the repeats.
         let Pressure { jam, shared, .. } = self.pressure(now);
         if payload.len() <= MAX_ANSWER

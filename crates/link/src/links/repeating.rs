@@ -166,7 +166,7 @@ impl Links {
 
     fn repeat(&mut self, now: Time, mut bytes: Vec<u8>) {
         bytes[0] = DatagramKind::Repeat as u8;
-        // Repeats double the air, and one that has passed a radio's queue twice comes too late.
+        // Repeats double the air, and one that has passed a wireless network's queue twice comes too late.
         let is_full = self.common.uplink.device().shared_queue(now) >= STANDING_QUEUE;
         if let Some(to) = self.group_address().filter(|_| !self.is_behind(now) && !is_full) {
             self.enqueue(now, Item::Sealed(Transmit { to, bytes }));

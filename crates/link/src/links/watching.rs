@@ -60,7 +60,7 @@ impl Links {
             .round_trip(&self.common)
             .mean
             .min(self.witnesses.least_trip().saturating_add(JITTER));
-        // If the answer has waited too, the queue is the radio's, or both uplinks have one.
+        // If the answer has waited too, the queue is the wireless network's, or both uplinks have one.
         let doubtful = (now - at).saturating_sub(wait + trip) >= wait * 2 / 3;
         device.handle_wait(now, Place { doubtful, ..place }, wait, self.common.uplink.links);
     }

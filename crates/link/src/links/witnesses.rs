@@ -1,4 +1,4 @@
-//! The links that are sent the controller's marks, and the replies to others' marks.
+//! The links that are sent the controller's timing probes, and the replies to others' timing probes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,17 +9,17 @@ use super::Links;
 use super::transmit::Item;
 use crate::Transmit;
 use crate::datagram::IP_OVERHEAD;
-use crate::frame::{LinkFrame, Marked};
+use crate::frame::{LinkFrame, TimingReply};
 use crate::link::{Link, Path};
 use crate::table::Slot;
 use crate::timers::{CLOCK_DRIFT, WITNESS_SILENCE};
-use crate::uplink::{Burst, Delays, MarkId, TrainSample};
+use crate::uplink::{Burst, Delays, TimingProbeId, TrainSample};
 
 /// They take turns, so that one link's own troubles are not taken for the uplink's.
 const WITNESSES: usize = 2;
 /// One that has left so many trains in a row unanswered is replaced.
 const UNANSWERED: u8 = 4;
-/// No mark but a head goes this near the start of a burst, in bytes.
+/// No timing probe but a head goes this near the start of a burst, in bytes.
 const LEAST_OFFSET: usize = 500;
 /// In milliseconds, a wait that is no jitter.
 const LONG: f32 = 40.0;
@@ -33,19 +33,19 @@ pub(super) struct Witnesses {
     usual_trip: Option<f32>,
     /// The share of the latest long wait that was on the way out.
     outward: Option<f32>,
-    /// The marks of others that have come, and when.
-    replies: Vec<(Incarnation, MarkId, Time)>,
+    /// The timing probes of others that have come, and when.
+    replies: Vec<(Incarnation, TimingProbeId, Time)>,
 }
 
 struct QueueWitness {
     peer: Incarnation,
-    /// What its clock read beyond ours at its first mark.
+    /// What its clock read beyond ours at its first timing probe.
     offset: Option<u32>,
     /// The least delays, and when they were seen.
     least: Option<(Delays, Time)>,
     /// Whether those were seen with no queue about.
     at_rest: bool,
-    /// How long its latest mark waited.
+    /// How long its latest timing probe waited.
     wait: f32,
     /// How many trains it has not answered, and since when.
     unanswered: Option<(u8, Time)>,
@@ -57,25 +57,25 @@ impl Links {
         self.common.round_trip().mean.min(self.witnesses.least_trip())
     }
 
-    pub(super) fn handle_mark(&mut self, now: Time, slot: Slot, id: MarkId) {
+    pub(super) fn handle_timing_probe(&mut self, now: Time, slot: Slot, id: TimingProbeId) {
         if self.witnesses.replies.len() < MAX_REPLIES {
             self.witnesses.replies.push((self.table[slot].peer, id, now));
         }
     }
 
     /// Readies the replies that are owed. They are not paced, and say how long they were held.
-    pub(super) fn reply_to_marks(&mut self, now: Time) {
+    pub(super) fn reply_to_timing_probes(&mut self, now: Time) {
         while let Some((peer, id, at)) = self.witnesses.replies.pop() {
             let (came, held) = (clock(at), (now - at).as_micros() as u32);
             let loaded = self.common.uplink.device().is_loaded(now);
-            let reply = LinkFrame::Marked(Marked { id, came, held, loaded });
+            let reply = LinkFrame::TimingReply(TimingReply { id, came, held, loaded });
             if let Some(reply) = self.seal_alone(now, &peer, reply) {
                 self.enqueue(now, Item::Sealed(reply));
             }
         }
     }
 
-    pub(super) fn handle_marked(&mut self, now: Time, slot: Slot, reply: Marked) {
+    pub(super) fn handle_timing_reply(&mut self, now: Time, slot: Slot, reply: TimingReply) {
         let Witnesses { serving, usual_trip, outward, .. } = &mut self.witnesses;
         let (peer, mut device) = (self.table[slot].peer, self.common.uplink.device());
         let witness = serving.iter_mut().find(|it| it.peer == peer);
@@ -102,26 +102,31 @@ impl Links {
         }
     }
 
-    /// Puts marks among the datagrams that are `leaving`, if any are due.
-    pub(super) fn mark(&mut self, now: Time, burst: Burst, leaving: &mut VecDeque<Transmit>) {
-        let marks = self.common.uplink.device().marks_for(now, burst);
-        // All of a crowd carry in turn, and their radio's queue shows without marks.
+    /// Puts timing probes among the datagrams that are `leaving`, if any are due.
+    pub(super) fn timing_probe(
+        &mut self,
+        now: Time,
+        burst: Burst,
+        leaving: &mut VecDeque<Transmit>,
+    ) {
+        let timing_probes = self.common.uplink.device().timing_probes_for(now, burst);
+        // All of a crowd carry in turn, and their wireless network's queue shows without timing probes.
         let only_carries = self.is_crowd() && !self.voice.talking && !self.common.uplink.is_hub;
-        if marks == 0 || (only_carries && self.pressure(now).shared) {
+        if timing_probes == 0 || (only_carries && self.pressure(now).shared) {
             return;
         }
         self.choose_witnesses(now);
-        let trains = self.witnesses.serving.len().min((marks / 2).max(1));
+        let trains = self.witnesses.serving.len().min((timing_probes / 2).max(1));
         // Each is far short of the last, so some get through however little the queue holds.
         let stops = std::iter::successors(Some(burst.bytes), |bytes| Some(bytes * 2 / 5));
-        let stops = stops.take(marks - trains);
+        let stops = stops.take(timing_probes - trains);
         let stops = stops.take_while(|&offset| offset >= LEAST_OFFSET || offset == burst.bytes);
         let ends = leaving.iter().scan(0, |end, transmit| {
             *end += transmit.bytes.len() + IP_OVERHEAD;
             Some(*end)
         });
         let ends: Vec<_> = [0].into_iter().chain(ends).collect();
-        let mut marks = Vec::new();
+        let mut timing_probes = Vec::new();
         for train in 0..trains {
             let mut offsets: Vec<_> =
                 stops.clone().skip(train).step_by(trains).chain([0]).collect();
@@ -134,15 +139,16 @@ impl Links {
             let (peer, (count, since)) = (witness.peer, witness.unanswered.unwrap_or((0, now)));
             witness.unanswered = Some((count.saturating_add(1), since));
             for (place, index) in places.into_iter().zip(0..) {
-                let mark = self.seal_alone(now, &peer, LinkFrame::Mark(first.wrapping_add(index)));
-                marks.extend(mark.map(|mark| (place, mark)));
+                let timing_probe =
+                    self.seal_alone(now, &peer, LinkFrame::TimingProbe(first.wrapping_add(index)));
+                timing_probes.extend(timing_probe.map(|timing_probe| (place, timing_probe)));
             }
         }
         self.witnesses.serving.rotate_left(trains);
-        marks.sort_by_key(|(place, _)| *place);
-        for (place, mark) in marks.into_iter().rev() {
-            self.common.uplink.device().sent(now, 0, mark.bytes.len() + IP_OVERHEAD);
-            leaving.insert(place, mark);
+        timing_probes.sort_by_key(|(place, _)| *place);
+        for (place, timing_probe) in timing_probes.into_iter().rev() {
+            self.common.uplink.device().sent(now, 0, timing_probe.bytes.len() + IP_OVERHEAD);
+            leaving.insert(place, timing_probe);
         }
     }
 
@@ -190,7 +196,7 @@ impl Links {
         frame: LinkFrame,
     ) -> Option<Transmit> {
         let slot = self.table.find(peer)?;
-        let (path, bytes) = self.table[slot].compose_mark(now, frame, &mut self.common)?;
+        let (path, bytes) = self.table[slot].compose_timing_probe(now, frame, &mut self.common)?;
         self.address(now, slot, path, bytes)
     }
 }
@@ -203,8 +209,8 @@ impl Witnesses {
 }
 
 impl QueueWitness {
-    /// The delays of this mark, and the least.
-    fn measure(&mut self, now: Time, sent_at: Time, reply: Marked) -> (Delays, Delays) {
+    /// The delays of this timing probe, and the least.
+    fn measure(&mut self, now: Time, sent_at: Time, reply: TimingReply) -> (Delays, Delays) {
         let ahead = reply.came.wrapping_sub(clock(sent_at));
         let out = ahead.wrapping_sub(*self.offset.get_or_insert(ahead)).cast_signed() as f32 / 1e3;
         let trip = (now - sent_at).as_micros().saturating_sub(reply.held.into()) as f32 / 1e3;

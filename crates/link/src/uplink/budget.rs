@@ -1,7 +1,7 @@
 //! The device's one budget for bulk, and for tries: what it sends unasked, or again, to be answered.
 //!
 //! A try is earned in a fixed part of a round trip. That needs no estimate of a queue or a cap: the
-//! fuller a radio, the longer every round trip, and the less everybody tries. Whoever decides on a try
+//! fuller a wireless network, the longer every round trip, and the less everybody tries. Whoever decides on a try
 //! makes it at once, and then rests until the device's debt is paid. So nothing is dropped that counts
 //! as sent, and those who compete for the budget take turns. Shards, and downloads that
 //! compete, have a fixed window of bytes for each round trip in the same way.
@@ -22,7 +22,7 @@ const LONGEST_REST: Duration = ms(2_000);
 /// What is known of the room on the device's paths.
 #[derive(Clone, Copy)]
 pub(super) enum Air {
-    /// There has lately been a long queue, or any on a shared radio.
+    /// There has lately been a long queue, or any on a shared wireless network.
     Short,
     /// It is shared, or nothing is known yet.
     Unsure,

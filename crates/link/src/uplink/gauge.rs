@@ -63,7 +63,7 @@ impl Uplink {
 }
 
 impl Device {
-    /// The radio's queue as members tell it to each other, with nothing added for how long it has stood.
+    /// The wireless network's queue as members tell it to each other, with nothing added for how long it has stood.
     pub fn shared_queue(&self, now: Time) -> Duration {
         self.proven_wait(now).max(self.strain.queue(now))
     }

@@ -1,8 +1,8 @@
-//! The queue that stands before our bursts, if it is the radio's.
+//! The queue that stands before our bursts, if it is the wireless network's.
 //!
 //! Heads that come late may have met a queue, or only a longer route. A queue that is overfed either
 //! grows, or is full and drops. A route does neither. If the replies come late as well, the queue is
-//! the radio's. If they do not, it is our own uplink's, which [`super::watch`] measures.
+//! the wireless network's. If they do not, it is our own uplink's, which [`super::watch`] measures.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::timers::DETOUR;
 pub(super) const LATE: f32 = 30.0;
 /// No more late heads in a row are looked at.
 const LONGEST_RUN: usize = 8;
-/// So many marks must have been lost for a queue to count as full, and a third of them all.
+/// So many timing probes must have been lost for a queue to count as full, and a third of them all.
 const LOST: usize = 4;
 /// With more jitter, in milliseconds, loss is the weather's. A full queue holds all alike.
 const STEADY: f32 = 15.0;
@@ -25,7 +25,7 @@ pub(super) enum QueueVerdict {
     Unsure,
     /// Heads have long been late, with no sign of a queue.
     Detour,
-    /// The radio has a queue of this length.
+    /// The wireless network has a queue of this length.
     Crowded(Duration),
 }
 
@@ -50,11 +50,12 @@ pub(super) fn judge(trains: &Trains) -> QueueVerdict {
     let grows = rise > 10.0 + 5.0 * noise
         && heads.iter().any(|(_, head)| between.contains(&head.waits.out))
         && heads.windows(2).all(|two| two[0].1.waits.out > two[1].1.waits.out - 4.0 * noise);
-    // Only a mark that a later head has passed can be missed.
+    // Only a timing probe that a later head has passed can be missed.
     let passed = run.filter(|train| (oldest.at..newest.at).contains(&train.at));
-    let marks = passed.flat_map(|train| &train.marks);
-    let lost = marks.clone().filter(|(_, sample)| sample.is_none()).count();
-    let full = noise < STEADY && rise > -2.0 * LATE && lost >= LOST && 3 * lost >= marks.count();
+    let timing_probes = passed.flat_map(|train| &train.timing_probes);
+    let lost = timing_probes.clone().filter(|(_, sample)| sample.is_none()).count();
+    let full =
+        noise < STEADY && rise > -2.0 * LATE && lost >= LOST && 3 * lost >= timing_probes.count();
     let alike = |waits: Delays| (waits.back - waits.out).abs() < waits.out / 3.0;
     let others = 3 * heads.iter().filter(|(_, it)| alike(it.waits)).count() > 2 * heads.len();
     let wait = last.waits.back.min(newest.excess().unwrap_or(0.0)).max(0.0);

@@ -1,6 +1,6 @@
-//! The uplink's rate, from how far apart the marks of a train arrive.
+//! The uplink's rate, from how far apart the timing probes of a train arrive.
 //!
-//! Marks that left together come out of a queue spaced by the bytes between them. Jitter spaces them
+//! Timing probes that left together come out of a queue spaced by the bytes between them. Jitter spaces them
 //! too, but not in proportion. A longer route, a pause and others' traffic delay them all alike, and
 //! no clock or resting delay need be known. So one line is fitted through the latest trains, and one
 //! test finds a cap, corrects it and drops it: is the slope too far from what we believe to be chance?
@@ -19,7 +19,7 @@ const WIDE: f32 = 25e6;
 const SLOWEST: f32 = 32e3;
 /// No lower rate is believed on the word of one train whose head met no queue.
 const LEAST_LONE: f32 = super::LEAST_CAP as f32 * 0.75;
-/// A burst that leaves in fewer milliseconds shows no cap. A radio spreads every burst a little.
+/// A burst that leaves in fewer milliseconds shows no cap. A wireless network spreads every burst a little.
 pub(super) const LEAST_SPREAD: f32 = 30.0;
 /// Nor does one of fewer bytes, by itself.
 pub(super) const LEAST_TELLING: usize = 700;
@@ -29,10 +29,10 @@ const SURE: f32 = 4.5;
 const HASTY: f32 = 12.0;
 /// A slope that is fewer standard errors from zero is none.
 const LIKELY: f32 = 2.5;
-/// What has been seen of jitter counts as this many marks.
+/// What has been seen of jitter counts as this many timing probes.
 const PRIOR: f32 = 3.0;
 /// Any jitter gives a short burst a steep slope. So it takes this many spacings, enough to show their
-/// own jitter, and a rate that a radio could have, to find a cap from such bursts alone.
+/// own jitter, and a rate that a wireless network could have, to find a cap from such bursts alone.
 const MANY: f32 = 6.0;
 
 /// Trains that are further apart than this may have met different caps.
@@ -77,7 +77,7 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<C
             let sure = surprise > SURE + HASTY / fit.witnesses.powi(2);
             let steady = fit.freedom >= MANY && fit.slope() * SLOWEST < 8_000.0;
             let tells = cap.is_some() || fit.longest >= LEAST_TELLING as f32 || steady;
-            // A receiver that is paused between two marks spreads them as the thinnest of uplinks would.
+            // A receiver that is paused between two timing probes spreads them as the thinnest of uplinks would.
             let is_lone = cap.is_none() && fit.witnesses < 2.0;
             let tells = tells && !(is_lone && fit.slope() * LEAST_LONE > 8_000.0);
             if sure && matters && tells && boldest.is_none_or(|(most, _)| surprise > most) {
@@ -91,7 +91,7 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<C
         .or(Some(fit).filter(|it| cap.is_some() && clear(it, 2.0 * SURE)))?;
     let rate = Some(8_000.0 / fit.slope()).filter(|rate| clear(&fit, LIKELY) && *rate < WIDE);
     let found = rate.map(|rate| rate.max(SLOWEST) as u32);
-    // The spacing of shuffled marks is too short as often as not, and would lift a cap that stands.
+    // The spacing of shuffled timing probes is too short as often as not, and would lift a cap that stands.
     let is_lower = found.is_some_and(|found| found / 5 * 4 < cap.unwrap_or(u32::MAX));
     found
         .or(cap)
@@ -116,11 +116,12 @@ pub(super) fn find_bucket(trains: &Trains, at: Time) -> Option<f32> {
     is_bucket.then(|| rested.longest * (1.0 - rested.slope().max(0.0) / queued.slope()))
 }
 
-/// What the trains of one burst at `at` show by `now`, in bits a second, if that is a limit. A mark
+/// What the trains of one burst at `at` show by `now`, in bits a second, if that is a limit. A timing probe
 /// that has not been answered has taken at least until now.
 pub(super) fn first_impression(trains: &Trains, at: Time, now: Time) -> Option<u32> {
     let trains_of_burst = || trains.since(at).filter(|it| it.at == at && !it.was_held(0.0));
-    let stops = trains_of_burst().filter_map(|train| Some((train.head()?, &train.marks[1..])));
+    let stops =
+        trains_of_burst().filter_map(|train| Some((train.head()?, &train.timing_probes[1..])));
     let stops = stops.flat_map(|(head, stops)| {
         let overdue = (now - at).as_secs_f32() * 1e3 - head.delays.out - head.delays.back;
         stops.iter().map(move |(bytes, sample)| match sample {
@@ -130,8 +131,8 @@ pub(super) fn first_impression(trains: &Trains, at: Time, now: Time) -> Option<u
     });
     // The furthest that was answered, or else the nearest.
     let (_, bytes, spread) = stops.max_by_key(|stop| stop.0)?;
-    let marks = trains_of_burst().flat_map(|train| &train.marks);
-    let whole = marks.map(|mark| mark.0).fold(bytes, f32::max);
+    let timing_probes = trains_of_burst().flat_map(|train| &train.timing_probes);
+    let whole = timing_probes.map(|timing_probe| timing_probe.0).fold(bytes, f32::max);
     let tells = spread > 3.0 * trains.noise() && spread * whole / bytes >= LEAST_SPREAD;
     tells.then_some((bytes * 8_000.0 / spread) as u32)
 }
@@ -139,7 +140,8 @@ pub(super) fn first_impression(trains: &Trains, at: Time, now: Time) -> Option<u
 impl LeastSquares {
     /// Returns whether the train tells anything.
     fn add(&mut self, train: &Train, late: bool) -> bool {
-        let points = train.marks.iter().filter_map(|(x, it)| Some((*x, it.as_ref()?.delays.out)));
+        let points =
+            train.timing_probes.iter().filter_map(|(x, it)| Some((*x, it.as_ref()?.delays.out)));
         let (count, sum_x, sum_y) =
             points.clone().fold((0.0, 0.0, 0.0), |sum, (x, y)| (sum.0 + 1.0, sum.1 + x, sum.2 + y));
         if count < 2.0 {
@@ -174,7 +176,7 @@ mod tests {
     use super::*;
     use crate::uplink::{Delays, TrainSample};
 
-    /// Pairs of marks around 1,600 bytes. Each gives how much longer the second took than its head,
+    /// Pairs of timing probes around 1,600 bytes. Each gives how much longer the second took than its head,
     /// and then the same of their replies.
     fn trains(spreads: &[(f32, f32)]) -> Trains {
         let mut trains = Trains::default();
@@ -194,14 +196,14 @@ mod tests {
     }
 
     #[test]
-    fn a_receiver_that_is_paused_between_two_marks_shows_no_cap() {
+    fn a_receiver_that_is_paused_between_two_timing_probes_shows_no_cap() {
         assert_eq!(cap(&[(200.0, 0.0)], None), None);
         assert_eq!(cap(&[(200.0, 0.0); 2], None), Some(64_000));
         assert_eq!(cap(&[(100.0, 0.0)], None), Some(128_000));
     }
 
     #[test]
-    fn a_sender_that_is_paused_between_two_marks_shows_no_cap() {
+    fn a_sender_that_is_paused_between_two_timing_probes_shows_no_cap() {
         let cap = |handover| {
             let mut trains = trains(&[(100.0, 0.0); 2]);
             trains.note_handover(Time::default(), ms(handover));
@@ -211,7 +213,7 @@ mod tests {
     }
 
     #[test]
-    fn jitter_that_lets_a_mark_overtake_its_head_does_not_keep_a_false_cap() {
+    fn jitter_that_lets_a_timing_probe_overtake_its_head_does_not_keep_a_false_cap() {
         let overtaken = [(-20.0, 1.0), (3.0, 2.0), (5.0, -1.0), (1.0, 0.0)];
         assert_eq!(cap(&overtaken, Some(64_000)), Some(64_000), "a queue has shuffled them");
         assert_eq!(cap(&[&[(2.0, 20.0)], &overtaken[..]].concat(), Some(64_000)), None);

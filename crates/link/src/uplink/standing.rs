@@ -1,8 +1,8 @@
-//! A queue that has stood on our radio for so long that nothing else shows it.
+//! A queue that has stood on our wireless network for so long that nothing else shows it.
 //!
 //! Stamps and round trips are compared with the quickest of the last seconds, and a link that is opened
-//! behind a queue has never seen a quicker. So a radio that stays full comes to look empty, and all that
-//! waits for a queue to pass sets out. But the route between two on one radio seldom grows, so here their
+//! behind a queue has never seen a quicker. So a wireless network that stays full comes to look empty, and all that
+//! waits for a queue to pass sets out. But the route between two on one wireless network seldom grows, so here their
 //! round trips are compared with the quickest of the last minute.
 
 use std::time::Duration;

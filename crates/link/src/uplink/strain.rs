@@ -1,8 +1,8 @@
-//! The queue on a shared radio, as its users should fear it.
+//! The queue on a shared wireless network, as its users should fear it.
 //!
-//! A radio's queue is short, so it looks the same whether it is a little overfull or tenfold. Every
+//! A wireless network's queue is short, so it looks the same whether it is a little overfull or tenfold. Every
 //! retry waits for a multiple of it, which is enough only in the first case. So the longer it stands,
-//! the longer it is taken to be, until all have slowed down by as much as the radio needs.
+//! the longer it is taken to be, until all have slowed down by as much as the wireless network needs.
 
 use std::time::Duration;
 
@@ -49,7 +49,7 @@ impl Strain {
         self.claimed_since = Some(if is_refuted { now } else { since });
     }
 
-    /// Takes a round trip across the radio. Claims of a longer queue are false, past and to come.
+    /// Takes a round trip across the wireless network. Claims of a longer queue are false, past and to come.
     pub fn bound_claims(&mut self, now: Time, trip: Duration) {
         self.bound = (trip, now + CROWDING_LASTS);
         if self.claimed_since.is_some() && self.queue > trip {

@@ -1,4 +1,4 @@
-//! The marks that were lately sent, and what became of them. Delays are in milliseconds.
+//! The timing probes that were lately sent, and what became of them. Delays are in milliseconds.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,14 +9,14 @@ use muster_base::{Time, ms};
 use crate::timers::STANDING_QUEUE;
 
 const MAX_TRAINS: usize = 40;
-/// So many late trains in a row seldom lose their last mark by chance.
+/// So many late trains in a row seldom lose their last timing probe by chance.
 const OVERFLOWS: usize = 2;
 /// With no word of a wait it takes so many, each of which has had the second to be answered.
 const BEHEADED: usize = 3;
 const OVERDUE: Duration = ms(300);
-/// The weather is rough if, in so many trains, a mark overtakes another by so many milliseconds.
+/// The weather is rough if, in so many trains, a timing probe overtakes another by so many milliseconds.
 const ROUGH: (usize, f32) = (24, 25.0);
-/// A burst was shuffled if its last mark overtakes its head by so many, and their replies differ by fewer.
+/// A burst was shuffled if its last timing probe overtakes its head by so many, and their replies differ by fewer.
 const SHUFFLED: (f32, f32) = (12.0, 4.0);
 /// The jitter of one datagram, as a deviation: at first, and at least.
 const USUAL_NOISE: f32 = 4.0;
@@ -25,9 +25,9 @@ const LEAST_NOISE: f32 = 2.5;
 /// A token bucket is remembered for this long.
 const BUCKET_LASTS: Duration = ms(900_000);
 
-pub(crate) type MarkId = u16;
+pub(crate) type TimingProbeId = u16;
 
-/// A mark's way to its receiver, and the reply's way back.
+/// A timing probe's way to its receiver, and the reply's way back.
 #[derive(Clone, Copy)]
 pub(crate) struct Delays {
     pub out: f32,
@@ -45,22 +45,22 @@ pub(crate) struct TrainSample {
     pub loaded: bool,
 }
 
-/// The marks that went to one link among the datagrams of one burst. The first is its *head*.
+/// The timing probes that went to one link among the datagrams of one burst. The first is its *head*.
 pub(super) struct Train {
     pub at: Time,
     /// How long the head would wait if the cap were right.
     foreseen: f32,
     /// How long its burst took to hand to the system.
     handover: f32,
-    first_id: MarkId,
-    /// The bytes of the burst ahead of each mark, and its reply.
-    pub marks: Vec<(f32, Option<TrainSample>)>,
+    first_id: TimingProbeId,
+    /// The bytes of the burst ahead of each timing probe, and its reply.
+    pub timing_probes: Vec<(f32, Option<TrainSample>)>,
 }
 
 pub(super) struct Trains {
     /// Oldest first.
     all: VecDeque<Train>,
-    next_id: MarkId,
+    next_id: TimingProbeId,
     /// Of one datagram's delay.
     variance: f32,
     /// The bytes that the uplink passes at once after a rest, and when that was last seen.
@@ -73,37 +73,45 @@ pub(super) struct Trains {
 
 impl Train {
     pub fn new(at: Time, foreseen: Duration, offsets: &[usize]) -> Self {
-        let marks = offsets.iter().map(|&offset| (offset as f32, None)).collect();
-        Self { at, foreseen: foreseen.as_secs_f32() * 1e3, handover: 0.0, first_id: 0, marks }
+        let timing_probes = offsets.iter().map(|&offset| (offset as f32, None)).collect();
+        Self {
+            at,
+            foreseen: foreseen.as_secs_f32() * 1e3,
+            handover: 0.0,
+            first_id: 0,
+            timing_probes,
+        }
     }
 
     pub fn head(&self) -> Option<TrainSample> {
-        self.marks[0].1
+        self.timing_probes[0].1
     }
 
     pub fn met_queue(&self) -> bool {
         self.head().is_some_and(|head| head.waits.out > super::queue::LATE / 2.0)
     }
 
-    /// The bytes ahead of its last mark.
+    /// The bytes ahead of its last timing probe.
     pub fn length(&self) -> f32 {
-        self.marks.last().map_or(0.0, |(bytes, _)| *bytes)
+        self.timing_probes.last().map_or(0.0, |(bytes, _)| *bytes)
     }
 
-    /// How much longer that mark took than the head.
+    /// How much longer that timing probe took than the head.
     pub fn spread(&self) -> Option<f32> {
-        Some(self.marks.last()?.1?.delays.out - self.head()?.delays.out)
+        Some(self.timing_probes.last()?.1?.delays.out - self.head()?.delays.out)
     }
 
     /// Whether our own processor has spread it, and by more than a cap that takes this `pace` for each byte.
     pub fn was_held(&self, pace: f32) -> bool {
-        let delays = self.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
+        let delays =
+            self.timing_probes.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
         let spread = delays.clone().fold(f32::MIN, f32::max) - delays.fold(f32::MAX, f32::min);
         self.handover > LEAST_NOISE.max(spread / 2.0).max(pace * self.length())
     }
 
     fn spread_of_replies(&self) -> f32 {
-        let delays = self.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.back));
+        let delays =
+            self.timing_probes.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.back));
         delays.clone().fold(f32::MIN, f32::max) - delays.fold(f32::MAX, f32::min)
     }
 
@@ -112,16 +120,16 @@ impl Train {
         Some(self.head()?.waits.out - self.foreseen)
     }
 
-    pub fn place_of(&self, id: MarkId) -> Option<usize> {
+    pub fn place_of(&self, id: TimingProbeId) -> Option<usize> {
         let place = usize::from(id.wrapping_sub(self.first_id));
-        self.marks.get(place).filter(|(_, sample)| sample.is_none()).map(|_| place)
+        self.timing_probes.get(place).filter(|(_, sample)| sample.is_none()).map(|_| place)
     }
 }
 
 impl Trains {
-    pub fn add(&mut self, train: Train) -> MarkId {
+    pub fn add(&mut self, train: Train) -> TimingProbeId {
         let first_id = self.next_id;
-        self.next_id = first_id.wrapping_add(train.marks.len() as MarkId);
+        self.next_id = first_id.wrapping_add(train.timing_probes.len() as TimingProbeId);
         self.all.drain(..(self.all.len() + 1).saturating_sub(MAX_TRAINS));
         self.all.push_back(Train { first_id, ..train });
         first_id
@@ -138,18 +146,22 @@ impl Trains {
         trains.for_each(|train| train.foreseen += (left_at - train.at).as_secs_f32() * 1e3);
     }
 
-    pub fn sent_at(&self, id: MarkId) -> Option<Time> {
+    pub fn sent_at(&self, id: TimingProbeId) -> Option<Time> {
         self.all.iter().rev().find_map(|train| train.place_of(id).map(|_| train.at))
     }
 
     /// Returns whether it is a head's.
-    pub fn handle_sample(&mut self, id: MarkId, sample: TrainSample) -> bool {
+    pub fn handle_sample(&mut self, id: TimingProbeId, sample: TrainSample) -> bool {
         let found = self.all.iter_mut().rev().find_map(|it| Some((it.place_of(id)?, it)));
         let Some((place, train)) = found else { return false };
-        let other = train.marks.iter().enumerate().find_map(|(at, mark)| Some((at, mark.1?)));
-        train.marks[place].1 = Some(sample);
+        let other = train
+            .timing_probes
+            .iter()
+            .enumerate()
+            .find_map(|(at, timing_probe)| Some((at, timing_probe.1?)));
+        train.timing_probes[place].1 = Some(sample);
         let Some((other_place, other)) = other else { return place == 0 };
-        // No queue of ours explains a mark that overtakes another, or the spacing of the replies.
+        // No queue of ours explains a timing probe that overtakes another, or the spacing of the replies.
         let later =
             (sample.delays.out - other.delays.out) * if place > other_place { 1.0 } else { -1.0 };
         let of_replies = (sample.delays.back - other.delays.back).powi(2) / 2.0;
@@ -196,16 +208,19 @@ impl Trains {
         self.all.iter().rev().take_while(move |train| train.at >= time)
     }
 
-    /// Whether the last mark of a burst at `at` is still awaited.
+    /// Whether the last timing probe of a burst at `at` is still awaited.
     pub fn awaits(&self, at: Time) -> bool {
-        let marks = self.since(at).filter(|train| train.at == at).flat_map(|train| &train.marks);
-        marks.max_by_key(|mark| mark.0 as u32).is_some_and(|(_, sample)| sample.is_none())
+        let timing_probes =
+            self.since(at).filter(|train| train.at == at).flat_map(|train| &train.timing_probes);
+        timing_probes
+            .max_by_key(|timing_probe| timing_probe.0 as u32)
+            .is_some_and(|(_, sample)| sample.is_none())
     }
 
     /// Whether the latest bursts in `span` have all lost their ends, as in a queue that is full.
     pub fn lose_their_ends(&self, span: Range<Time>) -> bool {
         let trains = self.since(span.start).filter(|it| it.at < span.end);
-        let ends = trains.filter_map(|train| train.marks.last());
+        let ends = trains.filter_map(|train| train.timing_probes.last());
         let ends = ends.filter(|end| end.0 >= super::LEAST_BURST as f32).take(OVERFLOWS);
         ends.filter(|(_, sample)| sample.is_none()).count() == OVERFLOWS
     }
@@ -221,13 +236,15 @@ impl Trains {
         latest.filter(|it| it.head().is_some() && it.spread().is_none()).count() == BEHEADED
     }
 
-    /// Whether a mark has lately overtaken another by far, and the replies are unsteady too. If they
+    /// Whether a timing probe has lately overtaken another by far, and the replies are unsteady too. If they
     /// are not, a little jitter has shuffled the burst on its way to a queue.
     pub fn is_rough(&self) -> bool {
         self.are_replies_unsteady()
             && self.all.iter().rev().take(ROUGH.0).any(|train| {
-                let delays =
-                    train.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
+                let delays = train
+                    .timing_probes
+                    .iter()
+                    .filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
                 delays.clone().zip(delays.skip(1)).any(|(first, second)| first - second > ROUGH.1)
             })
     }
@@ -236,7 +253,7 @@ impl Trains {
         self.all.iter().rev().take(ROUGH.0).any(|train| train.spread_of_replies() > ROUGH.1 / 2.0)
     }
 
-    /// Whether a queue further on has lately turned a little jitter into a mark far ahead of its head.
+    /// Whether a queue further on has lately turned a little jitter into a timing probe far ahead of its head.
     /// Jitter that can do so by itself unsettles the replies too.
     pub fn is_shuffled(&self) -> bool {
         let shows = |train: &Train| {
@@ -252,9 +269,12 @@ impl Trains {
         (self.since(time).filter_map(rate).fold(0.0, f32::max) * 8_000.0) as u32
     }
 
-    /// That of any mark from `time` on.
+    /// That of any timing probe from `time` on.
     pub fn longest_wait(&self, time: Time) -> Duration {
-        let samples = self.since(time).flat_map(|train| &train.marks).filter_map(|mark| mark.1);
+        let samples = self
+            .since(time)
+            .flat_map(|train| &train.timing_probes)
+            .filter_map(|timing_probe| timing_probe.1);
         let wait = samples.map(|sample| sample.waits.out).fold(0.0, f32::max);
         Duration::from_secs_f32(wait.min(1_000.0) / 1e3)
     }

@@ -1,6 +1,6 @@
 //! A queue anywhere on our paths, from round trips that are longer than they have lately been.
 //!
-//! Stamps show the queue of a camp's radio, and marks that of our own uplink. Neither shows a
+//! Stamps show the queue of a camp's wireless network, and timing probes that of our own uplink. Neither shows a
 //! backhaul's, or any to a device that has just started, has moved or gets no multicast. Round trips
 //! do, but cannot tell it from a longer route. So this queue is soon put down to the route, only ever
 //! makes us send less, and neither holds a talker back nor drops a frame.

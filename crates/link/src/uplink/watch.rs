@@ -1,6 +1,6 @@
 //! The uplink's rate, from how long our datagrams have waited.
 //!
-//! Marks are too rare to catch a cap as it appears, and a full queue drops them. So a few datagrams of
+//! Timing probes are too rare to catch a cap as it appears, and a full queue drops them. So a few datagrams of
 //! every burst of media are *watched*: their receivers speak up if they come late. While a queue
 //! stands, it sends the bytes between two datagrams in the time between their arrivals.
 
@@ -28,7 +28,7 @@ pub(crate) struct Place {
     pub at: Time,
     /// The bytes that had ever been sent, with it.
     pub total: u64,
-    /// Word of its wait has waited too, so the queue may be the radio's.
+    /// Word of its wait has waited too, so the queue may be the wireless network's.
     pub doubtful: bool,
 }
 

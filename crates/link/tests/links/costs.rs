@@ -46,7 +46,7 @@ fn beats_ride_on_media() {
     net.run(ms(1_000));
     net.forget();
     net.run(ms(4_000));
-    // The rest are the controller's marks, and replies to the other's.
+    // The rest are the controller's timing probes, and replies to the other's.
     assert!((200..=210).contains(&net.sent_by(0).count()), "{}", net.sent_by(0).count());
     assert_eq!(net.peers[0].wakeups, 0);
     assert!(net.now - net.health(0, 1).in_touch_at.unwrap() < ms(450));

@@ -92,7 +92,7 @@ fn small_messages_share_datagrams_and_pass_bulk() {
     (0..5).for_each(|seed| net.send(0, [1], &message(150, seed)));
     net.run(ms(26));
     assert_eq!(net.messages(1).last().unwrap().1.len(), 50_000);
-    // The shortest are the controller's marks.
+    // The shortest are the controller's timing probes.
     assert_eq!(net.sent_by(0).filter(|packet| packet.bytes.len() > 30).count(), 2 + 46);
 }
 

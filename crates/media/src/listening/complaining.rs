@@ -29,7 +29,7 @@ const ALL_SPEAK_UP: usize = 32;
 const HURRIED: (usize, Duration) = (16, ms(110));
 /// A stream that flows brings a bundle within this time.
 const FLOWING: Duration = ms(100);
-/// Each bundle earns this share of a complaint, and so many may be saved up. When the radio is
+/// Each bundle earns this share of a complaint, and so many may be saved up. When the wireless network is
 /// full, everybody misses everything, and must not make it fuller.
 const COMPLAINT_SHARE: f32 = 0.15;
 const MAX_COMPLAINTS: f32 = 24.0;
@@ -107,7 +107,7 @@ impl Listening {
         }
     }
 
-    /// Whether so many talk by multicast that they have filled the radio, and nearly all are still heard.
+    /// Whether so many talk by multicast that they have filled the wireless network, and nearly all are still heard.
     /// What is missed is then the queue's doing, and the repeats of a bridge would only keep it full.
     fn is_throng(&self, cx: &MediaContext) -> bool {
         let flows = |it: &&Stream| it.multicast_by.is_some() && cx.now - it.heard_at < 3 * FLOWING;

@@ -57,7 +57,7 @@ impl Listening {
         let mut last = packet(Onward::default());
         let (far, bytes) = (seats - near, last.len() + LINK_BYTES);
         let (uplink, has_room) = self.own_uplink(cx, onward, (bytes, bundle.talk.next));
-        // On one radio, another's copies take the same air as ours.
+        // On one wireless network, another's copies take the same air as ours.
         let uplink = uplink.filter(|_| load::hop_among(cx.links, &view, far).is_some());
         let deep = uplink.filter(|it| {
             onward.has(Onward::DEEP)

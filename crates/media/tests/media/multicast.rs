@@ -1,4 +1,4 @@
-//! A talker on a shared radio: when one packet serves everybody, and when it must not.
+//! A talker on a shared wireless network: when one packet serves everybody, and when it must not.
 
 use std::ops::Range;
 
@@ -263,7 +263,7 @@ fn a_listener_who_loses_multicast_in_one_talk_misses_little_of_another_that_join
     assert!(gaps.iter().all(|gap| *gap <= 500), "the gaps are {gaps:?} ms");
 }
 
-/// A camp of twenty, whose radio had a queue a few seconds ago.
+/// A camp of twenty, whose wireless network had a queue a few seconds ago.
 fn after_a_queue() -> Call {
     let mut call = Call::camped(20);
     call.talk([0, 1, 2]);

@@ -15,7 +15,7 @@ const ELDERS: usize = 2;
 /// So many members of each site of a crowd serve its newcomers.
 const HOSTS: usize = 4;
 
-/// The site of `peer`, if it `lacks` all of a crowd's list and keys, and shares a radio or a backhaul.
+/// The site of `peer`, if it `lacks` all of a crowd's list and keys, and shares a wireless network or a backhaul.
 fn newcomers_site(
     now: Time,
     net: &dyn Net,
@@ -94,7 +94,7 @@ impl Membership {
     }
 
     /// Who is to serve `entrant`, if it is new to a crowd and at a large site. All name the same one of
-    /// the site's elders, so that it gets one download, and its radio carries few at a time.
+    /// the site's elders, so that it gets one download, and its wireless network carries few at a time.
     pub(super) fn host_of(
         &self,
         now: Time,

@@ -18,7 +18,7 @@ use crate::{CommandError, Event, Memento, Motion, Name, PollId, Ticket, Trace, V
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
     pub fn invite(&self, net: &dyn Net, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
-        // A frozen call cancels nothing, and may need a ticket to get its members back.
+        // A call without a majority cancels nothing, and may need a ticket to get its members back.
         let is_closing =
             |view: &Arc<View>| self.has_quorum() && !self.revoked_ticket_holders(view).is_empty();
         match self.is_disowned() {

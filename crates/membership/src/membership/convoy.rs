@@ -208,7 +208,7 @@ impl Membership {
     /// Gives up our key once nobody can ask for a lost shard any more.
     pub(super) fn end_convoys(&mut self, now: Time, net: &mut dyn Net) {
         let boarded_at = self.catch_up.passengers.0.values().map(|(at, _)| *at).max();
-        if boarded_at.is_some_and(|at| now - at > GUEST_LIFE / 2) && !self.is_closing() {
+        if boarded_at.is_some_and(|at| now - at > GUEST_LIFE / 2) && !self.is_recovering() {
             self.catch_up.passengers.0.clear();
             net.note(now, Fact::Adjourned);
         }
@@ -220,7 +220,7 @@ impl Membership {
     }
 
     /// Cuts a `turn` down to one door, and lets the others have theirs. A whole camp sees a heal at
-    /// once, and each knock that is answered costs its radio six packets.
+    /// once, and each knock that is answered costs its wireless network six packets.
     pub(super) fn knock_once(&self, now: Time, bout: &mut Bout, turn: &mut Vec<SocketAddr>) {
         let leader = self.view().and_then(|view| self.notes.addresses.get(&view.leader));
         // The last is where a sign points.

@@ -87,7 +87,7 @@ impl Membership {
         let overdue =
             me != leader && (replaced || self.presence.is_adrift() || (unheard && uncertified));
         // It may answer every probe, and still not get the request that we hold. But a duel would not
-        // help a full radio, slow disks, or somebody for whom there is no chain.
+        // help a full wireless network, slow disks, or somebody for whom there is no chain.
         let stalls = self.is_stalled()
             && self.has_voice()
             && now - self.round.began_at >= TELL_BY

@@ -283,7 +283,7 @@ impl Membership {
         }
     }
 
-    /// Whether papers wait for the device's budget. All show them to all, which fills a shared radio
+    /// Whether papers wait for the device's budget. All show them to all, which fills a shared wireless network
     /// or a thin uplink. But a revoked member listens until most hold its notice.
     fn papers_can_wait(&self, now: Time, net: &dyn Net, view: &View) -> bool {
         let pressure = net.pressure(now);

@@ -84,13 +84,13 @@ impl Membership {
     }
 
     /// Whether this call has closed `branch`, has no quorum, and still counts on this device.
-    pub fn is_frozen_heir_of(&self, branch: BranchId) -> bool {
+    pub fn is_cut_off_heir_of(&self, branch: BranchId) -> bool {
         self.trail.closes(branch) && self.is_listed_with_others() && !self.has_quorum()
     }
 
     /// Takes a hang-up back if `ticket` can only lead here. Those who have hung up show nobody the way.
     pub fn take_old_ticket(&mut self, ticket: &Ticket) {
-        if self.is_frozen_heir_of(ticket.branch_id()) {
+        if self.is_cut_off_heir_of(ticket.branch_id()) {
             self.want_in();
         }
     }
@@ -166,7 +166,7 @@ impl Membership {
         // Members show a leaver only the views up to its leave, and may no longer have those.
         let unshown = self.seeker.outrun_for(now, self.number())
             > UNSHOWN_AFTER + 4 * self.presence.round_trip();
-        // The seat of another home's life is not ours to give up. But a closing may need our signature.
+        // The seat of another home's life is not ours to give up. But a recovery may need our signature.
         let is_anothers = self.is_stranger()
             && (self.intent == Intent::Rejoining || self.has_quorum() || self.is_said_to_be_live());
         let is_gone = is_anothers || unshown && self.intent == Intent::Rejoining;
@@ -202,7 +202,7 @@ impl Membership {
             {
                 self.take_back_leave()
             }
-            // A leave waits for a full disk, and on a full radio for many views, above all a leader's.
+            // A leave waits for a full disk, and on a full wireless network for many views, above all a leader's.
             (Intent::Rejoining, Some(_))
                 if self.leave_dropped_at.is_some()
                     || self.is_indispensable(&self.me.0)

@@ -17,8 +17,8 @@ use crate::{Event, Refusal, Standing, ViewNumber};
 
 /// A quorum that is missing for less than this is nothing to tell a person.
 const TELL_AFTER: Duration = ms(1_000);
-/// How long a closing gets, once everybody that it needs is in touch.
-const CLOSING_TAKES: Duration = ms(3_000);
+/// How long a recovery gets, once everybody that it needs is in touch.
+const RECOVERY_TAKES: Duration = ms(3_000);
 /// How long the next to restart may take to come in touch, for each seat. A knock and a bulletin
 /// add two round trips.
 const GATHERS_ONE: Duration = ms(25);
@@ -35,7 +35,7 @@ pub(super) struct LeftOut {
     /// The most members who have been in touch, and when that last grew.
     gathered: (usize, Time),
     whole: Option<Whole>,
-    /// The view whose closing we have signed.
+    /// The view whose recovery we have signed.
     signed: Option<ViewNumber>,
 }
 
@@ -134,7 +134,7 @@ impl Membership {
 
     /// Whether the members in touch say that there is no quorum: all of them, or so many that the rest
     /// are too few.
-    fn is_said_to_be_frozen(&self) -> bool {
+    fn is_said_to_lack_majority(&self) -> bool {
         let deny = self.others_in_touch().filter(|seat| seat.status.is(Flag::NoQuorum)).count();
         let listed = self.view().filter(|view| view.seat(&self.me.0).is_some());
         let are_too_few = listed.is_some_and(|view| view.seats.len() - deny <= view.majority());
@@ -146,12 +146,12 @@ impl Membership {
     /// Whether a member says on its link that it has a quorum. No former member can speak for that one.
     pub(super) fn is_said_to_be_live(&self) -> bool {
         let is_live = |it: &Reach| it.standing == Standing::Sure && !it.status.is(Flag::NoQuorum);
-        !self.has_voice() && self.others_in_touch().any(is_live) && !self.is_said_to_be_frozen()
+        !self.has_voice() && self.others_in_touch().any(is_live) && !self.is_said_to_lack_majority()
     }
 
-    /// Whether the members gainsay any assurance of a seat. On a full radio quorums come and go.
+    /// Whether the members gainsay any assurance of a seat. On a full wireless network quorums come and go.
     pub(super) fn is_gainsaid(&self, now: Time, net: &dyn Net) -> bool {
-        self.telling.is_overdue(now) && self.is_said_to_be_frozen() && !net.pressure(now).filled
+        self.telling.is_overdue(now) && self.is_said_to_lack_majority() && !net.pressure(now).filled
     }
 
     /// What a person is shown, if anything.
@@ -266,7 +266,7 @@ impl Membership {
     }
 
     /// Until when those who are coming back may yet close the call. A regroup would take the air that
-    /// a closing needs, and its signers.
+    /// a recovery needs, and its signers.
     fn may_close_by(&mut self, now: Time, net: &dyn Net) -> Time {
         let seats = self.presence.seats();
         let here = seats.iter().filter(|seat| seat.in_touch);
@@ -277,7 +277,7 @@ impl Membership {
         }
         let trip = self.trip();
         let (grew_at, gathering) = (self.left_out.gathered.1, GATHERS_ONE * all as u32 + 2 * trip);
-        // A closing cannot do without one who stays away, but on a full radio some are always late.
+        // A recovery cannot do without one who stays away, but on a full wireless network some are always late.
         let hurries = self.is_gainsaid(now, net);
         let slack = if hurries { trip } else { 2 * gathering };
         let (view, lapse) = (self.number(), REPEAT_EVERY + slack);
@@ -289,10 +289,10 @@ impl Membership {
                 now;
         }
         if let Some(whole) = self.left_out.whole.filter(|_| self.may_close(net)) {
-            (whole.since + 2 * gathering + CLOSING_TAKES).min(whole.last_at + lapse)
+            (whole.since + 2 * gathering + RECOVERY_TAKES).min(whole.last_at + lapse)
         } else if all > FEW && voiced + 1 < here && net.pressure(now).filled {
             // Word of who has restarted, and of who is back, waits behind their knocks.
-            grew_at + gathering + CLOSING_TAKES
+            grew_at + gathering + RECOVERY_TAKES
         } else if all > FEW && 2 * voiced < here {
             grew_at + gathering
         } else {

@@ -43,7 +43,7 @@ impl Membership {
         self.view().is_some_and(|view| descends_from(view, &ancestor))
     }
 
-    /// Whether this branch comes of a closing of `parent`, which has not gone on since.
+    /// Whether this branch comes of a recovery of `parent`, which has not gone on since.
     pub fn closes(&self, parent: &Self) -> bool {
         self.trail.closes(parent.branch_id)
             && self.ancestors().any(|(branch_id, at)| {

@@ -34,7 +34,7 @@ impl Membership {
         }
     }
 
-    /// The life under which a closing has seated us in `view`, if our record of the closed call shows
+    /// The life under which a recovery has seated us in `view`, if our record of the closed call shows
     /// that we never took that seat. We then have no vote here to forget, and may begin a record.
     pub(super) fn unused_heir(&self, view: &View) -> Option<Incarnation> {
         let seat = view.seat(&self.me.0).filter(|seat| seat.key != SeatKey::default())?;

@@ -357,7 +357,7 @@ impl Membership {
                 Delivery::Reliable,
                 &message,
             );
-            // A crowd's answers come together, and their view just behind. With no multicast, the two fill a radio.
+            // A crowd's answers come together, and their view just behind. With no multicast, the two fill a wireless network.
             let waits = sending == Sending::Answers && seats > 4 * FEW && !net.own().in_camp;
             if first || (!waits && self.random.below(seats * seats) < 4 * FEW * FEW) {
                 net.send(

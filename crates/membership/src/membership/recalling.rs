@@ -1,4 +1,4 @@
-//! Votes to expel that outlive a restart or a closing.
+//! Votes to expel that outlive a restart or a recovery.
 //!
 //! A saved answer has no age. Its vote may have been lost while the device was off, and a later one
 //! may have the same id. So it is given again only on the leader's word that the question was open in one view:
@@ -33,19 +33,19 @@ const SETTLES_IN: Duration = ms(5_000);
 #[derive(Default)]
 pub(super) struct Recall {
     asked: Vec<(Question, Option<bool>)>,
-    /// Their majorities, which count only for the closing of that very view.
+    /// Their majorities, which count only for the recovery of that very view.
     decided: Vec<Mandate>,
     /// The hash of the view in which they were open.
     basis: Option<Digest>,
     /// Its members. Any of them may have said no, or have seen a vote end.
     members: Vec<DeviceId>,
-    /// Those of them who signed its closing in another home, and so can recall nothing.
+    /// Those of them who signed its recovery in another home, and so can recall nothing.
     strangers: Vec<DeviceId>,
     /// Those of them who ran until then, and so would have seen a vote lapse.
     survivors: Vec<DeviceId>,
     /// The answers that we have brought along, each with [`Asked::among`], until enough members are here.
     brought: Vec<(PollId, bool, usize)>,
-    /// The questions about newcomers that a closing has cut short, and until when their knocks here are that try.
+    /// The questions about newcomers that a recovery has cut short, and until when their knocks here are that try.
     newcomers: (Vec<Poll>, Time),
     /// The last view that gave a seat, and since when we have waited in it to give those.
     grown: (Option<ViewNumber>, Time),
@@ -104,8 +104,8 @@ impl Membership {
         let running = seats.filter(|it| view.seat_of((it.device, it.voice)).is_some());
         self.recall.survivors = running.map(|it| it.device).collect();
         self.shelve(earlier.all_asked().into_iter().map(|it| it.leaving(view)).collect());
-        let is_merge = !self.closings.is_heir && !self.descends_from(earlier.branch_id);
-        if self.closings.is_heir {
+        let is_merge = !self.recoveries.is_heir && !self.descends_from(earlier.branch_id);
+        if self.recoveries.is_heir {
             let cut_short =
                 earlier.polls.list().into_iter().filter(|it| it.motion == Motion::Admit);
             self.recall.newcomers = (cut_short.collect(), now + 2 * GUEST_LIFE);
@@ -289,11 +289,11 @@ impl Membership {
     }
 
     /// The next view and its step, had an expulsion that has its majority been put to the vote. A
-    /// signer names it as its unfinished vote, so that the closing bars the subject.
+    /// signer names it as its unfinished vote, so that the recovery bars the subject.
     pub(super) fn held_up_expulsion(&self, view: &View) -> Option<(Digest, Arc<Step>)> {
         let mandate = self.decided(view).find(|it| view.seat(&it.question.subject).is_some())?;
         let leader = view.seats.iter().find(|it| it.device != mandate.question.subject)?.device;
-        // A closing takes only the bar from it.
+        // A recovery takes only the bar from it.
         let (changes, ticket) = (vec![Change::Expel(mandate)], view.tickets.last().copied());
         let step = Step { changes, leader, ticket, keying: Digest([0; 32]) };
         Some((step.apply(view)?.hash(), Arc::new(step)))
@@ -303,7 +303,7 @@ impl Membership {
     /// bar is put to the people again anyway.
     pub(super) fn open_expulsions(&self, view: &View) -> Vec<(Question, Option<bool>)> {
         let mut open = self.polls.open_expulsions(&self.me.0);
-        // Only a closing that seats all the members leaves no time in which a vote could have ended.
+        // Only a recovery that seats all the members leaves no time in which a vote could have ended.
         let follows_at_once =
             || view.number.0 == 1 && self.recall.members.iter().all(|it| view.seat(it).is_some());
         let are_current = || self.recall.basis == Some(view.hash()) || follows_at_once();

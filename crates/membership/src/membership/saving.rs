@@ -64,8 +64,8 @@ impl Membership {
         if let Some(changes) = self.book.poll_unsaved() {
             self.save(RecordItem::Book(changes), None);
         }
-        let is_frozen = self.is_stranded(now);
-        if !self.retired && self.disk.poll_trial(now, is_frozen) {
+        let lacks_majority = self.is_stranded(now);
+        if !self.retired && self.disk.poll_trial(now, lacks_majority) {
             self.outputs.push_back(Output::TryDisk);
         }
         self.stirred |= self.disk.record().is_some_and(|record| record.watch(now));
@@ -120,7 +120,7 @@ impl Membership {
         self.stirred = true;
     }
 
-    /// Fails unless the disk would save a new call, which would otherwise be frozen from the start.
+    /// Fails unless the disk would save a new call, which would otherwise lack a majority from the start.
     pub(super) fn check_disk(&self) -> Result<(), CommandError> {
         match self.disk.lacks_room() {
             true => Err(CommandError::Unwritable),

@@ -1,10 +1,10 @@
-//! Showing a [trail](crate::trail) to those who missed a closing or a merge, and following one.
+//! Showing a [trail](crate::trail) to those who missed a recovery or a merge, and following one.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use muster_base::{BranchId, DeviceId, Incarnation, Time};
-use muster_consensus::{Request, SignedClosing};
+use muster_consensus::{Request, SignedRecovery};
 use muster_keys::Holder;
 use muster_net::{Net, Work};
 
@@ -16,7 +16,7 @@ use crate::{Absentee, Ending, Event, Lead, Output, Passage, Trace, View, ViewNum
 
 impl Membership {
     /// Gives `heir` our trail, and the way on from the `closed` view that `deed` makes.
-    pub(super) fn leave_trail(&self, heir: &mut Self, closed: &View, deed: SignedClosing) {
+    pub(super) fn leave_trail(&self, heir: &mut Self, closed: &View, deed: SignedRecovery) {
         let Some(history) = &self.history else { return };
         let stretch = Stretch::new(history, &self.keeper.archive, closed, Some(deed));
         heir.keeper.archive.inherit(&self.keeper.archive, self.branch_id, stretch.after());
@@ -173,7 +173,7 @@ impl Membership {
         is_patient
     }
 
-    /// Sets out for the successor of a closing that we have signed, whose `first` view keeps a seat for us.
+    /// Sets out for the successor of a recovery that we have signed, whose `first` view keeps a seat for us.
     pub(super) fn track_to(&mut self, now: Time, first: Arc<View>) {
         self.tracker = Some(Tracker::new(now, self.presence.round_trip(), Some(first)));
         self.seeker.start_over();
@@ -200,7 +200,7 @@ impl Membership {
         let start = self.tracker.as_ref().map(|it| it.reached(view).clone());
         let Some(start) = start.filter(|it| it.branch_id() == branch_id) else { return };
         if let [Stage { deed: Some(deed), .. }] = way
-            && self.handle_done(now, net, deed.closing.hash(), deed.signatures.clone())
+            && self.handle_done(now, net, deed.recovery.hash(), deed.signatures.clone())
         {
             return;
         }

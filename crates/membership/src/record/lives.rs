@@ -67,7 +67,7 @@ impl Lives {
         self.own.insert(0, heir);
     }
 
-    /// Notes an heir for a closing of view `number`. False if that changes nothing.
+    /// Notes an heir for a recovery of view `number`. False if that changes nothing.
     pub fn add_heir(&mut self, heir: Incarnation, number: ViewNumber) -> bool {
         let is_new = !self.has_renounced(number) && !self.heirs.contains(&heir);
         if is_new {

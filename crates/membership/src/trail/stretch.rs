@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use muster_base::{DeviceId, wire};
-use muster_consensus::{Change, SignedClosing};
+use muster_consensus::{Change, SignedRecovery};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
@@ -23,14 +23,14 @@ pub(crate) struct Stretch {
     after: ViewNumber,
     steps: Vec<Arc<Certified>>,
     /// Without one, the last view has voted where to go.
-    deed: Option<SignedClosing>,
+    deed: Option<SignedRecovery>,
 }
 
 /// A way through one branch, as a straggler is shown it. With a deed, it ends in the successor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stage {
     pub legs: Vec<Leg>,
-    pub deed: Option<SignedClosing>,
+    pub deed: Option<SignedRecovery>,
 }
 
 impl Stretch {
@@ -39,7 +39,7 @@ impl Stretch {
         history: &History,
         archive: &Archive,
         last: &View,
-        deed: Option<SignedClosing>,
+        deed: Option<SignedRecovery>,
     ) -> Self {
         let Chain { mut after, mut steps, .. } = history.whole();
         steps.truncate(last.number.0.saturating_sub(after.0) as usize);
@@ -67,7 +67,7 @@ impl Stretch {
         self.after
     }
 
-    pub fn deed(&self) -> Option<&SignedClosing> {
+    pub fn deed(&self) -> Option<&SignedRecovery> {
         self.deed.as_ref()
     }
 

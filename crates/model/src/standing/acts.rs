@@ -161,7 +161,7 @@ impl World {
             Act::Merge(from, to) => self.merge(from, to)?,
             // Only answers are kept in memory alone, and they are asked for again.
             Act::Close(at) => {
-                if self.rule == Rule::ClosingForgets {
+                if self.rule == Rule::RecoveryForgets {
                     let view = &mut self.branches[at].view;
                     ended(view.book()).into_iter().for_each(|it| view.forget_hang_up(it));
                 }
@@ -335,7 +335,7 @@ impl World {
             self.tell(at, subject);
             return Some(());
         }
-        // With no seat, or in a frozen call, it has only its own book to write in.
+        // With no seat, or in a call without a majority, it has only its own book to write in.
         let (id, disk) = (self.next_bar(), &mut self.disks[usize::from(told)]);
         let last = disk.record.clone().filter(|_| disk.stay.is_some()).unwrap_or_default();
         let sat = only(last.view.sat(), |it| it.device != subject);

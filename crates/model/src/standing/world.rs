@@ -37,7 +37,7 @@ pub(super) struct World {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Branch {
     pub view: View,
-    /// It is the same through closings, whose trail proves the way.
+    /// It is the same through recoveries, whose trail proves the way.
     pub line: usize,
     pub ancestors: BTreeSet<usize>,
     /// The revocations that its members hold and pass on, each as a bar for their own books.

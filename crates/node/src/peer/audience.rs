@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{BranchId, DeviceId, Incarnation, Time};
-use muster_media::{Earshot, RUNGS, Stretch, Unable};
+use muster_media::{BITRATE_LEVELS, Earshot, Stretch, Unable};
 use muster_membership::{KeyEvent, Name, Seat, View, ViewNumber};
 use muster_net::Site;
 
@@ -209,11 +209,14 @@ impl Peer {
         }
     }
 
-    /// Which of [`RUNGS`] the network has room for in `branch_id`: the bytes that the next frame of speech
+    /// Which of [`BITRATE_LEVELS`] the network has room for in `branch_id`: the bytes that the next frame of speech
     /// should have. Whoever asks must do so for every frame, and is held back only on the lowest.
-    pub fn rung(&mut self, now: Time, branch_id: BranchId) -> usize {
+    pub fn bitrate_level(&mut self, now: Time, branch_id: BranchId) -> usize {
         let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(branch_id));
-        speaking.map(|held| held.media.rung(now, &held.links)).min().unwrap_or(RUNGS[0])
+        speaking
+            .map(|held| held.media.bitrate_level(now, &held.links))
+            .min()
+            .unwrap_or(BITRATE_LEVELS[0])
     }
 
     /// Says whether what is spoken from now on is an urgent press. That displaces ordinary talk

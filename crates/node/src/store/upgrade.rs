@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_frozen::SavedCall;
+use muster_legacy::SavedCall;
 use muster_membership::{
     Charter, Estate, Legacy, Lines, Listing, MAX_MEMBERS, Parting, Rump, Stay, StayId, Voucher,
 };

@@ -4,7 +4,7 @@
 use super::{Got, Hearing, Press, Standing, Voice, Why};
 use crate::wording::{Banner, Mood, VOTED_OUT};
 
-const FROZEN: &str = "Nobody can join or be removed.";
+const NO_MAJORITY: &str = "Nobody can join or be removed.";
 const NO_CARRIER: &str = "No carrier";
 /// The most channels that the button names. The tiles tell of all.
 const MAX_NAMED: usize = 2;
@@ -39,7 +39,7 @@ impl<Who> Hearing<Who> {
             (Standing::VotedOut, _) => Headline::VotedOut,
             (Standing::Returning, _) if self.can_be_heard() => Headline::DroppedOut,
             (Standing::Returning, _) => Headline::OffTheAir,
-            (Standing::Frozen, _) if 2 * together <= self.seats() => {
+            (Standing::NoMajority, _) if 2 * together <= self.seats() => {
                 Headline::CutOff(together, self.seats())
             }
             _ if self.seats() == 1 => Headline::Alone,
@@ -80,7 +80,7 @@ impl<Who> Hearing<Who> {
         };
         let nobody = "Nobody can hear you.";
         let outsiders = format!("{} can hear you, from outside the list.", self.listeners());
-        let frozen = if self.standing == Standing::Frozen { FROZEN } else { "" };
+        let no_majority = if self.standing == Standing::NoMajority { NO_MAJORITY } else { "" };
         let lost =
             self.lost_count().into_iter().chain(self.lacks_carrier.then(|| NO_CARRIER.into()));
         let lost = Vec::from_iter(lost.map(|it| format!("{it}."))).join(" ");
@@ -94,18 +94,18 @@ impl<Who> Hearing<Who> {
                 if context.is_empty() { "Going back into the call." } else { context },
             ],
             Headline::CutOff(..) => {
-                &[if is_heard { "You can talk." } else { nobody }, frozen, &reasons]
+                &[if is_heard { "You can talk." } else { nobody }, no_majority, &reasons]
             }
             Headline::Alone | Headline::OutOfTouch => {
-                &[if is_heard { &outsiders } else { nobody }, frozen, &lost]
+                &[if is_heard { &outsiders } else { nobody }, no_majority, &lost]
             }
-            Headline::NetworkFull => &["Too many are talking.", frozen, &lost],
-            Headline::NoVoice | Headline::ListeningOnly => &[&company, context, frozen, &lost],
+            Headline::NetworkFull => &["Too many are talking.", no_majority, &lost],
+            Headline::NoVoice | Headline::ListeningOnly => &[&company, context, no_majority, &lost],
             Headline::NotHeard if self.voice == Voice::Stopped => {
-                &[&company, context, "No sound goes out.", frozen, &lost]
+                &[&company, context, "No sound goes out.", no_majority, &lost]
             }
             Headline::NotHeard | Headline::OnTheAir => {
-                &[&company, context, &reasons, frozen, &lost]
+                &[&company, context, &reasons, no_majority, &lost]
             }
         };
         let detail = Vec::from_iter(parts.iter().copied().filter(|it| !it.is_empty())).join(" ");

@@ -38,7 +38,7 @@ pub trait SoundPort: Send + Sync {
     /// Takes the mark with which the peer has refused a frame.
     fn cut(&self, mark: Time);
 
-    /// Takes the rung that a call asks for as it is given the frame of this `sequence`.
+    /// Takes the bitrate level that a call asks for as it is given the frame of this `sequence`.
     fn step(&self, sequence: u32, bytes: usize);
 
     /// Takes whether the person is in any call, and whether somebody is there to hear the one that is

@@ -52,7 +52,7 @@ pub enum BoardState {
     Alert,
     /// It was heard, and is no longer.
     Silent,
-    /// Somebody is, or the call is frozen or in two.
+    /// Somebody is, or the call has no majority or is in two.
     Missing,
     /// A link is, or somebody runs another release.
     Poor,

@@ -167,12 +167,12 @@ fn row(channel: &Channel, cards: Option<u32>, mut parts: Vec<Part>) -> BoardRow 
         .max()
         .unwrap_or_default()
         .max(row.alerts.len() as u32);
-    (row.frozen, row.has_call) = (summary.is_frozen, !summary.calls.is_empty());
+    (row.frozen, row.has_call) = (summary.lacks_majority, !summary.calls.is_empty());
     (row.is_silent, row.guests) = (!is_heard, summary.guests);
     row.apart =
         is_heard && (has_silent_part || parts.iter().any(|it| !summary.follows(it.summary)));
     let is_poor = row.loss_percent >= POOR.0 || row.round_trip_ms >= POOR.1;
-    let is_missed = shown.iter().any(|it| it.summary.lost > 0 || it.summary.is_frozen);
+    let is_missed = shown.iter().any(|it| it.summary.lost > 0 || it.summary.lacks_majority);
     row.state = match () {
         _ if row.alert_count > 0 => BoardState::Alert,
         _ if !is_heard => BoardState::Silent,

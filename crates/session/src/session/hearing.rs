@@ -194,7 +194,7 @@ fn is_put_out(cx: &Context, view: &View, device: &DeviceId) -> bool {
 }
 
 fn standing(status: &CallStatus, me: DeviceId) -> Standing {
-    // A frozen call cannot carry that out.
+    // A call without a majority cannot carry that out.
     let mut own = status.polls.iter().filter(|it| it.subject == me && it.motion == Motion::Expel);
     match status.phase {
         Phase::Joining => Standing::Joining,
@@ -202,7 +202,7 @@ fn standing(status: &CallStatus, me: DeviceId) -> Standing {
         Phase::Leaving => Standing::Leaving,
         _ if own.any(|it| it.yes >= it.needed) => Standing::VotedOut,
         Phase::Live if status.view.is_some() => Standing::Seated,
-        Phase::CutOff if status.view.is_some() => Standing::Frozen,
+        Phase::CutOff if status.view.is_some() => Standing::NoMajority,
         _ => Standing::Returning,
     }
 }

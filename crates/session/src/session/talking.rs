@@ -176,7 +176,9 @@ impl Session {
     pub fn speak(&mut self, cx: &mut Context, id: BranchId, frame: &Frame, began: Time) {
         let urgent = self.review_urgent(cx, id);
         cx.peer.set_urgent(id, urgent);
-        self.sound.iter().for_each(|sound| sound.step(frame.sequence, cx.peer.rung(cx.now, id)));
+        self.sound
+            .iter()
+            .for_each(|sound| sound.step(frame.sequence, cx.peer.bitrate_level(cx.now, id)));
         let spoken = cx.peer.speak(cx.now, id, frame, began);
         let is_on_air =
             self.calls.get(&id).is_some_and(|call| call.view.is_some() && !call.branch.held);

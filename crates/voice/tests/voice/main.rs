@@ -1,6 +1,7 @@
 //! Sound in at one end and out at the other, on a virtual clock.
 
 mod again;
+mod bitrate_levels;
 mod desk;
 mod files;
 mod listening;
@@ -9,7 +10,6 @@ mod pipes;
 mod radios;
 mod reels;
 mod rtp;
-mod rungs;
 mod signal;
 mod squelch;
 mod talking;

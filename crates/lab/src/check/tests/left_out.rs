@@ -56,13 +56,13 @@ fn no_further_try_starts_the_time_again() {
 }
 
 #[test]
-fn nobody_need_be_told_while_a_closing_gathers_its_signers() {
+fn nobody_need_be_told_while_a_recovery_gathers_its_signers() {
     assert!(!restarted_in_a_minority(|story| story.restart(5550, 0)));
     assert!(restarted_in_a_minority(|story| story.restart(5000, 0)));
 }
 
 #[test]
-fn a_closing_that_a_full_disk_holds_up_excuses_only_the_limit_of_progress() {
+fn a_recovery_that_a_full_disk_holds_up_excuses_only_the_limit_of_progress() {
     let waits = |end| {
         let mut story = Story::new(3, end);
         story.deed(1500, Deed::Disk { peer: 2, sync_ms: 0.0, full: true });

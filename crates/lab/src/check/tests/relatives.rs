@@ -237,7 +237,7 @@ fn a_bar_whose_holder_comes_only_after_that_newcomer_is_no_fault_of_the_signer()
 }
 
 #[test]
-fn a_closing_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed() {
+fn a_recovery_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed() {
     let leaks = |step: u8, closed: u32| {
         let mut story = Story::new(4, 4000);
         story.press(1050, 0, CALL);

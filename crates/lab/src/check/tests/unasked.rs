@@ -175,7 +175,7 @@ fn a_device_that_is_barred_later_owed_an_act_before() {
 }
 
 #[test]
-fn the_members_of_a_closings_successor_may_scout_before_they_are_live() {
+fn the_members_of_a_recoverys_successor_may_scout_before_they_are_live() {
     const CLOSED_TO: BranchId = BranchId([8; 16]);
     let moves = |step: u8, members: &[PeerIndex]| {
         let mut story = Story::new(5, 4000);
@@ -409,17 +409,17 @@ fn a_press_with_no_voice_follows_only_the_call_on_offer() {
     assert!(follows(RELATIVE) && !follows(OTHER));
 }
 
-/// A closing of `closed` gives peer 1 its only seat in `heir`, and takes it there.
+/// A recovery of `closed` gives peer 1 its only seat in `heir`, and takes it there.
 fn close(story: &mut Story, at: u64, closed: BranchId, heir: BranchId) {
-    sign_closing(story, at, closed, heir);
+    sign_recovery(story, at, closed, heir);
     story.act(at, 1, Action::Event(heir, Event::Phase(Phase::Live)));
 }
 
-fn sign_closing(story: &mut Story, at: u64, closed: BranchId, heir: BranchId) {
-    learn_closing(story, at, closed, heir, 1);
+fn sign_recovery(story: &mut Story, at: u64, closed: BranchId, heir: BranchId) {
+    learn_recovery(story, at, closed, heir, 1);
 }
 
-fn learn_closing(story: &mut Story, at: u64, closed: BranchId, heir: BranchId, signer: PeerIndex) {
+fn learn_recovery(story: &mut Story, at: u64, closed: BranchId, heir: BranchId, signer: PeerIndex) {
     let draft = story.draft(&change(at, &[signer], &[signer]));
     let ancestors = vec![(closed, story.last().number.into())];
     let charter =
@@ -431,14 +431,14 @@ fn learn_closing(story: &mut Story, at: u64, closed: BranchId, heir: BranchId, s
 }
 
 #[test]
-fn a_closing_is_consent_only_for_those_who_were_bound_for_the_closed_call() {
-    let closing_of = |closed| {
+fn a_recovery_is_consent_only_for_those_who_were_bound_for_the_closed_call() {
+    let recovery_of = |closed| {
         let mut story = Story::new(5, 4000);
         close(&mut story, 2500, closed, RELATIVE);
         story
     };
-    assert!(!closing_of(CALL).check().broke(Promise::Minority));
-    assert_breaks(closing_of(OTHER), Promise::Minority, "peer 1 went to");
+    assert!(!recovery_of(CALL).check().broke(Promise::Minority));
+    assert_breaks(recovery_of(OTHER), Promise::Minority, "peer 1 went to");
 }
 
 fn went_unasked(mut story: Story) -> bool {
@@ -447,14 +447,14 @@ fn went_unasked(mut story: Story) -> bool {
 }
 
 #[test]
-fn a_ticket_outlasts_the_closing_of_its_call_only_for_a_signer() {
+fn a_ticket_outlasts_the_recovery_of_its_call_only_for_a_signer() {
     let goes_back = |signer, hangs_up: bool| {
         let mut story = Story::new(5, 4000);
         story.choose(2500, 1, Act::Ticket(RELATIVE));
         if hangs_up {
             phase(&mut story, 2600, 1, Phase::Leaving);
         }
-        learn_closing(&mut story, 3050, RELATIVE, OTHER, signer);
+        learn_recovery(&mut story, 3050, RELATIVE, OTHER, signer);
         story.act(3050, 1, Action::Event(OTHER, Event::Phase(Phase::Live)));
         !went_unasked(seated_later(story, 1, 3100))
     };
@@ -472,7 +472,7 @@ fn so_does_the_answer_that_has_led_a_seeker_to_that_call() {
         if was_led {
             story.act(2500, 1, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
         }
-        learn_closing(&mut story, 3050, RELATIVE, OTHER, signer);
+        learn_recovery(&mut story, 3050, RELATIVE, OTHER, signer);
         story.act(3050, 1, Action::Event(OTHER, Event::Phase(Phase::Live)));
         !went_unasked(seated_later(story, 1, 3100))
     };
@@ -480,7 +480,7 @@ fn so_does_the_answer_that_has_led_a_seeker_to_that_call() {
 }
 
 #[test]
-fn a_request_from_before_a_closing_may_be_granted_but_moves_nobody() {
+fn a_request_from_before_a_recovery_may_be_granted_but_moves_nobody() {
     let granted = |is_forgotten: bool| {
         let mut story = Story::new(5, 4000);
         story.restart(2200, 1);
@@ -497,13 +497,13 @@ fn a_request_from_before_a_closing_may_be_granted_but_moves_nobody() {
 }
 
 #[test]
-fn the_closing_of_a_call_that_was_hung_up_may_not_bring_its_person_back() {
+fn the_recovery_of_a_call_that_was_hung_up_may_not_bring_its_person_back() {
     let is_lawful = |then: Phase| {
         let mut story = Story::new(5, 4000);
         phase(&mut story, 2200, 1, Phase::Leaving);
         offer(&mut story, 2300, OTHER);
         story.act(2300, 1, Action::Event(OTHER, Event::Phase(Phase::Live)));
-        sign_closing(&mut story, 2500, CALL, RELATIVE);
+        sign_recovery(&mut story, 2500, CALL, RELATIVE);
         story.act(2500, 1, Action::Event(RELATIVE, Event::Phase(then)));
         !story.check().broke(Promise::Minority)
     };

@@ -52,7 +52,7 @@ impl<'a> Consents<'a> {
         self.holdings.held.last().map(|own| own.branch_id)
     }
 
-    /// Where the `next` note takes the person. Nobody goes with the closing of a call that they have
+    /// Where the `next` note takes the person. Nobody goes with the recovery of a call that they have
     /// hung up, though their device signs it.
     pub fn destination(&self, next: &Noted) -> Option<BranchId> {
         let is_held = || self.holdings.held.iter().any(|it| it.branch_id == next.branch_id);
@@ -164,13 +164,13 @@ impl<'a> Consents<'a> {
                 && is_scouting()
     }
 
-    /// Whether `consent` is to `branch_id`: by name, through closings, or as the call that its person opens.
+    /// Whether `consent` is to `branch_id`: by name, through recoveries, or as the call that its person opens.
     fn leads(&self, consent: &Consent, branch_id: BranchId, at: Micros) -> bool {
         let Self { case, who, .. } = *self;
         let is_named = closes(case, consent.to, branch_id);
         let is_founded = || {
             case.chain.get(branch_id, 1).is_some_and(|first| first.by == who)
-                && !case.chain.follows_closing(branch_id)
+                && !case.chain.follows_recovery(branch_id)
         };
         match consent.ground.note {
             Note::Scouts(_) => {
@@ -193,11 +193,11 @@ impl<'a> Consents<'a> {
     }
 }
 
-/// Whether `to` is `from`, or follows from it by closings alone.
+/// Whether `to` is `from`, or follows from it by recoveries alone.
 fn closes(case: &Case, from: BranchId, to: BranchId) -> bool {
     let closed = |branch_id: &BranchId| {
         let first =
-            case.chain.get(*branch_id, 1).filter(|_| case.chain.follows_closing(*branch_id))?;
+            case.chain.get(*branch_id, 1).filter(|_| case.chain.follows_recovery(*branch_id))?;
         Some(first.view.charter.ancestors.first()?.0)
     };
     std::iter::successors(Some(to), closed).any(|it| it == from)

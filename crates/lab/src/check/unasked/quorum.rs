@@ -11,7 +11,7 @@ use crate::check::{Case, Micros, SECOND};
 const NOTICED: Micros = 2 * SECOND;
 
 /// Whether the newest view of `from` in these `notes` has voted to go to `to`: by name, or to a branch
-/// from which further votes and closings lead there.
+/// from which further votes and recoveries lead there.
 pub fn was_voted<'a>(
     case: &Case,
     notes: impl IntoIterator<Item = &'a Noted>,
@@ -28,7 +28,7 @@ pub fn was_voted<'a>(
         for commit in chain.commits.iter().take_while(|it| it.at <= at) {
             let parent = commit.view.charter.ancestors.first().map(|(parent, _)| parent);
             if parent.is_some_and(|it| reached.contains(it))
-                && chain.follows_closing(commit.branch_id)
+                && chain.follows_recovery(commit.branch_id)
             {
                 reached.insert(commit.branch_id);
             }

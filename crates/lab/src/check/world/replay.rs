@@ -64,7 +64,7 @@ struct Builder<'a> {
     gone: BTreeSet<(CastIndex, BranchId)>,
     /// When each peer last forgot each call id.
     ended: BTreeMap<(CastIndex, BranchId), Micros>,
-    /// The call ids that a closing has ended.
+    /// The branches that a recovery has ended.
     closed: BTreeSet<BranchId>,
 }
 
@@ -79,7 +79,7 @@ impl<'a> Builder<'a> {
             }
             Turn::Commit(commit) => {
                 self.last.insert(commit.branch_id, commit);
-                if commit.id.number == 1 && self.chain.follows_closing(commit.branch_id) {
+                if commit.id.number == 1 && self.chain.follows_recovery(commit.branch_id) {
                     self.closed.extend(commit.view.charter.ancestors.first().map(|it| it.0));
                 }
                 let is_new = |who: &CastIndex| {
@@ -467,7 +467,7 @@ fn standing(witness: &Witness, view: &Commit, who: CastIndex, life: usize) -> St
             || (witness.recorded_until.contains_key(&life) && !restored)
     };
     let mut since_seated = view.seats[&who].life + 1..=life;
-    // A closing lists a stranger under a key that nobody has.
+    // A recovery lists a stranger under a key that nobody has.
     let is_empty = view.view.seat(&witness.device).is_some_and(|it| it.key == Default::default());
     match since_seated.is_empty() {
         _ if is_empty && may_be_a_stranger(witness, view.at) => Standing::Blank,

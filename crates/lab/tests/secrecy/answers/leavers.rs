@@ -18,7 +18,7 @@ fn after_a_hang_up_among_a_few() -> (Incident, Ticket) {
 }
 
 #[test]
-fn a_hang_up_holds_through_closings_and_then_a_merge() {
+fn a_hang_up_holds_through_recoveries_and_then_a_merge() {
     for blackouts in ["5", "4,5", "0-3", "0-5"] {
         let (mut call, ticket) = after_a_hang_up_among_a_few();
         rank_last(&mut call, blackouts).heal().becomes_call_of("0-5", 20_000).advance(1_000);
@@ -41,7 +41,7 @@ fn so_does_one_in_the_larger_call_if_that_gives_way() {
 }
 
 #[test]
-fn whoever_hung_up_before_a_closing_comes_back_on_a_ticket() {
+fn whoever_hung_up_before_a_recovery_comes_back_on_a_ticket() {
     let (mut call, _) = after_a_hang_up_among_a_few();
     let ticket = rank_last(&mut call, "5").invite(4);
     call.join("6", &ticket).becomes_call_of("4-6", 2_000);
@@ -57,7 +57,7 @@ fn a_merge_strikes_nobody_who_has_rejoined_since() {
 }
 
 #[test]
-fn nor_somebody_who_has_rejoined_the_few_since_their_closing() {
+fn nor_somebody_who_has_rejoined_the_few_since_their_recovery() {
     let (mut call, _) = after_a_hang_up_among_a_few();
     let ticket = rank_last(&mut call, "5").invite(4);
     call.join("6", &ticket).becomes_call_of("4-6", 2_000).advance(1_000);
@@ -66,9 +66,9 @@ fn nor_somebody_who_has_rejoined_the_few_since_their_closing() {
     assert!(lost.absent.len() == 1 && lost.absent[0].dropped, "{:?}", lost.absent);
 }
 
-/// All who were there at the closing lose their disks, one after another.
+/// All who were there at the recovery lose their disks, one after another.
 #[test]
-fn nor_once_the_signers_of_the_closing_have_lost_their_disks() {
+fn nor_once_the_signers_of_the_recovery_have_lost_their_disks() {
     let (mut call, ticket) = after_a_hang_up_among_a_few();
     call.split(&["0-3,6", "4,5"]).join("6", &ticket).becomes_call_of("0-3,6", 5_000);
     call.advance(1_000).make("6", "kill").advance(4_000).restart("0-3", "intact").advance(5_000);

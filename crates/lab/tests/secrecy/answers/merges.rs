@@ -126,7 +126,7 @@ fn a_refusal_that_waits_for_a_card_lifts_no_bar_that_is_certified_meanwhile() {
 }
 
 #[test]
-fn a_follower_who_comes_back_after_a_closing_counts_once() {
+fn a_follower_who_comes_back_after_a_recovery_counts_once() {
     let mut call = parted(7, "0-3", &[4, 5, 6]);
     call.make("6", "kill").advance(4_000).restart("5", "intact").advance(5_000);
     call.restart("6", "intact").becomes_call_of("4-6", 5_000);

@@ -26,7 +26,7 @@ fn a_cancel_ends_an_earlier_alert_that_its_senders_disk_has_lost() {
 }
 
 #[test]
-fn a_cancel_after_a_closing_ends_the_lost_alert_of_a_holder_who_has_restarted() {
+fn a_cancel_after_a_recovery_ends_the_lost_alert_of_a_holder_who_has_restarted() {
     let mut call = Incident::with_members(5);
     call.split(&["0-2", "3-4"]).make("3", "alert").advance(1_000).restart("3", "empty");
     call.split(&["0-3", "4"]).becomes_call_of("0-3", 9_000).advance(1_000).restart("0-4", "intact");

@@ -386,7 +386,7 @@ fn a_restarted_sender_offers_its_text_to_somebody_who_hung_up_after_it_was_writt
     is_only_offered(call, 4);
 }
 
-/// Person 3 writes in a dead spot, so long after person 4 has hung up. A closing follows its return.
+/// Person 3 writes in a dead spot, so long after person 4 has hung up. A recovery follows its return.
 fn written_beside_a_leaver(after: u64, between: impl FnOnce(&mut Incident)) -> Incident {
     let mut call = Incident::with_members(5);
     call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(after);
@@ -531,7 +531,7 @@ fn a_text_from_a_dead_spot_finds_a_newcomer_after_many_views() {
 }
 
 #[test]
-fn an_old_disks_texts_keep_their_order_through_a_closing() {
+fn an_old_disks_texts_keep_their_order_through_a_recovery() {
     let mut call = Incident::with_members(5);
     let write = |call: &mut Incident, words: &str, date| {
         let text = (Body::Text(words.into()), date);
@@ -551,7 +551,7 @@ fn write_dated(call: &mut Incident, words: &str, date: i64) {
 }
 
 #[test]
-fn a_late_text_finds_its_place_through_a_closing_though_its_sender_has_gone() {
+fn a_late_text_finds_its_place_through_a_recovery_though_its_sender_has_gone() {
     let mut call = Incident::with_members(5);
     write_dated(call.split(&["0-1", "2-4"]).make("1", "snapshot").advance(10), "one", 300);
     call.advance(300).make("0", "kill").restart("1", "old").heal().becomes_call_of("1-4", 9_000);

@@ -178,7 +178,7 @@ fn a_roll_call_that_is_given_back_names_somebody_who_came_and_went_while_it_stoo
 }
 
 #[test]
-fn a_returner_does_not_report_as_missing_somebody_who_hung_up_before_a_closing() {
+fn a_returner_does_not_report_as_missing_somebody_who_hung_up_before_a_recovery() {
     for way in ["split", "kill", "regroup"] {
         let mut call = Incident::with_members(7);
         call.split(&["6", "0-5"]).advance(4_000);
@@ -193,7 +193,7 @@ fn a_returner_does_not_report_as_missing_somebody_who_hung_up_before_a_closing()
 
 /// The screens go by that, since the successor's list has no line for the leaver.
 #[test]
-fn a_returner_knows_who_hung_up_before_a_closing_and_who_did_not() {
+fn a_returner_knows_who_hung_up_before_a_recovery_and_who_did_not() {
     for (members, way) in [(7, "split"), (7, "kill"), (7, "regroup"), (12, "split")] {
         let (mut call, last) = (Incident::with_members(members), members - 1);
         let (returner, rest) = (last.to_string(), format!("2-{}", last - 1));

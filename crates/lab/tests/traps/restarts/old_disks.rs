@@ -34,7 +34,7 @@ fn a_peer_that_is_told_of_a_later_view_catches_up_and_closes_nothing() {
     assert!(!took_path(site.becomes_call_of("0-4", 3_000), "closing"));
 }
 
-/// One of the two can finish the closing while the other, who has signed it, catches up.
+/// One of the two can finish the recovery while the other, who has signed it, catches up.
 #[test]
 fn a_peer_that_closes_a_past_list_is_heard_only_by_those_it_shows_and_returns_unasked() {
     for (first, second) in [("0", "1"), ("1", "0")] {

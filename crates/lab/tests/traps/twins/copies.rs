@@ -47,7 +47,7 @@ fn a_stranger_in_a_call_of_two_costs_one_regroup() {
 }
 
 #[test]
-fn a_stranger_signs_a_closing_and_gets_its_seat_unasked_by_the_successors_vote() {
+fn a_stranger_signs_a_recovery_and_gets_its_seat_unasked_by_the_successors_vote() {
     for is_copy in [true, false] {
         let (mut call, _) = call_of(3, 0);
         // The issuer of this ticket will not be there to vouch for the successor.
@@ -77,7 +77,7 @@ fn a_member_that_crashes_before_it_hears_of_its_new_seat_still_owns_it() {
 }
 
 #[test]
-fn a_call_of_two_comes_back_unasked_whenever_a_second_crash_hits_its_closing() {
+fn a_call_of_two_comes_back_unasked_whenever_a_second_crash_hits_its_recovery() {
     for (after, second) in (0..200).step_by(5).flat_map(|it| [(it, "0"), (it, "1"), (it, "0,1")]) {
         let (mut call, _) = call_of(2, 0);
         call.step("do = 'disk', who = '0,1', sync_ms = 25").restart("1", "intact").advance(after);
@@ -86,7 +86,7 @@ fn a_call_of_two_comes_back_unasked_whenever_a_second_crash_hits_its_closing() {
     }
 }
 
-/// Nobody regroups, so all views that are ever decided must lie on one line of closings. Gives how
+/// Nobody regroups, so all views that are ever decided must lie on one line of recoveries. Gives how
 /// many successors have decided any. The simulator itself sees to it that no number has two lists.
 fn evening_with_twins(seed: u64) -> usize {
     let mut dice = Random::from_seed(Digest::of("twins", &seed).0);

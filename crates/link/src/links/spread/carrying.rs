@@ -101,7 +101,7 @@ impl Links {
         }
     }
 
-    /// A multicast waits only for a cap of our own. To hold it back on a crowded radio would make
+    /// A multicast waits only for a cap of our own. To hold it back on a crowded wireless network would make
     /// each listener ask for it.
     pub(super) fn queue_multicast(&mut self, now: Time, shard: Shard) {
         let shard = Shard { share: &[], ..shard };

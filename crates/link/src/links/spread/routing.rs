@@ -18,7 +18,7 @@ use super::carrying::{FEW, MAX_SHARE};
 use super::crowd::MAP_NAMES;
 use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
 use crate::Links;
-use crate::coding::{RISK_ON_RADIO, Shape};
+use crate::coding::{RISK_ON_WIRELESS, Shape};
 use crate::frame::Cut;
 use crate::link::Link;
 use crate::table::Slot;
@@ -40,7 +40,7 @@ const CARRIER_LOSS: f32 = 0.03;
 /// A tree's shards may come late and in any order, so whoever lacks one waits long to ask, and a
 /// newcomer waits for it. That weighs so many times as much as a loss of multicast.
 const STRAGGLERS: usize = 16;
-/// Loss is taken to be at least this by unicast, and by multicast, which no radio retries.
+/// Loss is taken to be at least this by unicast, and by multicast, which no wireless network retries.
 const LEAST_LOSS: [f32; 2] = [0.01, 0.05];
 /// One who is short of shards asks for them. That costs about as much as four more would by unicast,
 /// or one and a half that all share.
@@ -138,7 +138,7 @@ impl Links {
             true => Vec::new(),
             false => self.take_listeners(now, &mut rest),
         };
-        // The radio tries four times over to reach the dead.
+        // The wireless network tries four times over to reach the dead.
         rest.retain(|&slot| few || self.table[slot].present_since.is_some());
         // Trees have further to go than a multicast, and so start first.
         let crowd = self.take_crowd(now, &mut rest);
@@ -259,7 +259,7 @@ impl Links {
             for &slot in to {
                 // One link's short history is believed only where it stands out.
                 let loss = usual.max(self.table[slot].loss() - 0.05);
-                let is_bare = is_short && loss < RISK_ON_RADIO;
+                let is_bare = is_short && loss < RISK_ON_WIRELESS;
                 let shards = if is_bare { count } else { enough(body.shape, loss, to.len(), 1) };
                 let shards = body.shape.total.min(shards + usize::from(is_waited_for));
                 for index in if spares { count..shards } else { 0..count } {

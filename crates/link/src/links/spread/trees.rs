@@ -7,12 +7,12 @@ use muster_base::{Time, ms};
 use super::carrying::FEW;
 use crate::Links;
 
-/// A shared radio passes trees at this many bits a second at least. A lower cap is our own.
+/// A shared wireless network passes trees at this many bits a second at least. A lower cap is our own.
 pub(super) const LEAST_AIR: u32 = 4_500_000;
 /// With names and parity, trees take so many times the bytes of plain copies.
 const OVERHEAD: f32 = 1.5;
 /// For more receivers than the first, short shards and parity make that the second's times as many
-/// packets. Those are what a radio counts, and a talk to so many makes it look like a cap.
+/// packets. Those are what a wireless network counts, and a talk to so many makes it look like a cap.
 const CROWD: (usize, f32) = (64, 4.0);
 /// A shard leaves us, its carrier and one of that carrier's crew, one after another.
 const LEVELS: f32 = 3.0;
@@ -30,7 +30,7 @@ impl Links {
 }
 
 /// Two more hops take a `trip`. Carriers send side by side, except for the share that is `near`, who
-/// take turns on one radio.
+/// take turns on one wireless network.
 fn is_quicker(bytes: usize, receivers: usize, cap: u32, (trip, near): (Duration, f32)) -> bool {
     let (bits, cap) = (8.0 * bytes as f32, cap as f32);
     let own = LEVELS * OVERHEAD * bits / receivers.max(2 * FEW) as f32 / cap;

@@ -13,7 +13,7 @@ use crate::{Links, Transmit};
 
 /// A shard that has waited this long for the uplink is of no more use.
 const LIFETIME: Duration = ms(1_500);
-/// With more links, short shards are not timed: on a slow radio the replies cost as much again.
+/// With more links, short shards are not timed: on a slow wireless network the replies cost as much again.
 const MANY: usize = 20;
 /// Nothing is passed on for others behind so many.
 const MAX_WAITING: usize = 256;

@@ -38,7 +38,7 @@ pub(super) struct Straits {
 /// Those who are behind the same queues.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Toward {
-    /// Only our own uplink or radio.
+    /// Only our own uplink or wireless network.
     Near,
     /// Another site, or all who share none.
     Abroad(Option<Site>),

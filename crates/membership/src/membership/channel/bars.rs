@@ -72,11 +72,11 @@ impl Membership {
         self.lasting_bars().iter().chain(suspects).copied().filter(seated)
     }
 
-    /// Notes whom a member has named as barred, as this call is left for its closing's successor. That
+    /// Notes whom a member has named as barred, as this call is left for its recovery's successor. That
     /// member and its question may not get there, and nobody has voted on the move. So those whom the
     /// successor could make new listeners of ours get no sound, until [`Self::clear_suspects`].
     ///
-    /// One who has `signed` the closing is with the members of its view already.
+    /// One who has `signed` the recovery is with the members of its view already.
     pub fn suspect(&mut self, signed: bool) {
         let Some(view) = self.view().cloned() else { return };
         let open =
@@ -96,7 +96,7 @@ impl Membership {
         self.barring.suspects.retain(|it| !test(it));
     }
 
-    /// Takes over the suspects of the `relative` that the person comes from, but for any who signed its closing.
+    /// Takes over the suspects of the `relative` that the person comes from, but for any who signed its recovery.
     pub fn inherit_suspects(&mut self, relative: &Self) {
         self.barring.suspects.extend(&relative.barring.suspects);
         if let Some(view) = self.view().cloned() {

@@ -24,7 +24,7 @@ impl Membership {
         if self.shuts_out(&answer.device) || self.doubts.has(&answer.device) {
             return;
         }
-        // If it lies about a frozen call, that costs a person's tap.
+        // If it lies about a call without a majority, that costs a person's tap.
         self.meet_answerer(now, answer);
         if !answer.quorate {
             return;

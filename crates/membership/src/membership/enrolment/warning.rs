@@ -237,7 +237,7 @@ impl Membership {
         let (old, hearsay) = (std::mem::take(debts), std::mem::take(hearsay));
         let has_entered = view.seat(&self.me.0).is_some_and(|seat| seat.since > before.0);
         for subject in subjects {
-            // All telling all at once would fill a large call's radio.
+            // All telling all at once would fill a large call's wireless network.
             let can_wait = view.seats.len() > FEW && (has_entered || hearsay.contains(&subject));
             for seat in view.seats.iter().filter(|seat| seat.device != self.me.0) {
                 let is_verified = self.enrolment.acquaintances.verified.contains_key(&seat.device);

@@ -48,7 +48,7 @@ impl Membership {
         self.full_followers(view).first().is_some_and(|(_, since)| {
             now - *since >= LAST_CALL
                 || missing.peek().is_some()
-                    && !self.closings.is_heir
+                    && !self.recoveries.is_heir
                     && missing.all(|it| self.agenda.applied_at(it.device).is_some_and(is_here))
         })
     }
@@ -124,12 +124,12 @@ impl Membership {
     }
 
     /// One who follows a regroup was dropped by none, and has asked for this call whatever comes of it.
-    /// Nor was one who has signed a closing, and must wait for its seat.
+    /// Nor was one who has signed a recovery, and must wait for its seat.
     fn returns(&self, view: &View, device: &DeviceId) -> bool {
-        let deed = self.trail.closings().last().and_then(|it| it.deed());
-        let has_signed = deed.is_some_and(|it| it.closing.entry(device).is_some());
+        let deed = self.trail.recoveries().last().and_then(|it| it.deed());
+        let has_signed = deed.is_some_and(|it| it.recovery.entry(device).is_some());
         let was_dropped =
-            |it: &Absentee| it.since > ViewNumber(0) || self.closings.is_heir && !has_signed;
+            |it: &Absentee| it.since > ViewNumber(0) || self.recoveries.is_heir && !has_signed;
         view.absentee(device).is_some_and(|it| it.dropped && was_dropped(it))
     }
 }

@@ -33,7 +33,7 @@ impl Membership {
         view: &View,
         election: &Election,
     ) -> Option<SeatIndex> {
-        // What one multicast serves costs little, and the limit is likely the radio's own.
+        // What one multicast serves costs little, and the limit is likely the wireless network's own.
         let far = self.presence.seats().iter().filter(|it| !net.way(now, &it.voice).in_earshot);
         let worthwhile = self.presence.slack() >= WORTH_RELIEF
             && far.count() > MIN_WELCOMERS.max(view.seats.len() / 3);

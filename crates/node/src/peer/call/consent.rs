@@ -52,7 +52,7 @@ pub(super) fn may_follow(cx: &Context, own: &Membership, lead: &Lead) -> bool {
     }
 }
 
-/// Whether the vote of branch `from` leads where a peer has set out for, or to what closings have made
+/// Whether the vote of branch `from` leads where a peer has set out for, or to what recoveries have made
 /// of that. Only then may it go unasked, or bring others after it.
 pub(super) fn is_voted(from: &Membership, way: [BranchId; 2]) -> bool {
     way.into_iter().any(|to| from.is_headed_for(to))

@@ -29,7 +29,7 @@ const REBUFFED: Duration = ms(600_000);
 pub(super) struct Crossing {
     pub from: BranchId,
     pub to: BranchId,
-    /// Where it set out for. A closing may have put `to` in the place of that.
+    /// Where it set out for. A recovery may have put `to` in the place of that.
     pub aim: BranchId,
     pub cause: Cause,
     since: Time,
@@ -150,7 +150,7 @@ impl Call {
     /// Sets out for the relative that waits for its turn, if that has come.
     pub(super) fn try_next(&mut self, cx: &mut Context) -> bool {
         let Some((own, (next, _))) = self.own().zip(self.next.as_ref()) else { return false };
-        // The branch may have frozen while this waited.
+        // The branch may have lost its majority while this waited.
         if !(own.membership.may_scout() || own.membership.is_headed_for(next.branch_id())) {
             self.next = None;
             return false;
@@ -348,8 +348,8 @@ impl Crossing {
     /// How it ends, if the trial is getting nowhere.
     fn judge_refusal(&self, cx: &mut Context, own: &Branch, trial: &mut Branch) -> Option<Outcome> {
         let (own, now) = (&own.membership, cx.now);
-        let is_frozen = trial.membership.status(now).phase == Phase::CutOff;
-        let refusal = trial.membership.refusal().or(is_frozen.then_some(Refusal::CutOff));
+        let lacks_majority = trial.membership.status(now).phase == Phase::CutOff;
+        let refusal = trial.membership.refusal().or(lacks_majority.then_some(Refusal::CutOff));
         // A short stall must not void a person's act.
         // Where the air is short, another branch would only take more of it.
         let is_short =
@@ -377,7 +377,7 @@ impl Crossing {
             _ if trial.membership.heading().is_some() && trial.membership.has_voice() => {
                 Some(false)
             }
-            // It may have merged into a third. But one that we go back to seems frozen until it seats us.
+            // It may have merged into a third. But one that we go back to seems cut off until it seats us.
             (Some(Refusal::NoCall | Refusal::CutOff), Cause::Merge(_)) => {
                 let is_resumed = matches!(trial.role, Role::Left { .. });
                 Some(has_waited || !(is_resumed || own.is_headed_for(self.to)))

@@ -69,7 +69,7 @@ impl Call {
         }
         let own = self.own().filter(|it| it.is_shown() && it.membership.wants_in());
         let stays =
-            |it: &Membership| it.is_off_hook() && it.is_member() || it.is_frozen_heir_of(to);
+            |it: &Membership| it.is_off_hook() && it.is_member() || it.is_cut_off_heir_of(to);
         let own = own.map(|it| (it.id(), stays(&it.membership)));
         match own {
             Some((own, true)) if own != to => {
@@ -203,7 +203,7 @@ impl Call {
         }
     }
 
-    /// Puts the successor of a closing in the place of branch `closed`. False if we have been there before.
+    /// Puts the successor of a recovery in the place of branch `closed`. False if we have been there before.
     pub(super) fn take_up_successor(
         &mut self,
         cx: &mut Context,

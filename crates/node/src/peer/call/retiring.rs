@@ -128,7 +128,7 @@ impl Call {
             return false;
         } else if is_due {
             old.let_go(cx.actions);
-        } else if old.membership.has_outlived_closing()
+        } else if old.membership.has_outlived_recovery()
             && !old.is_forsaken
             && is_free
             && !next.membership.has_quorum()

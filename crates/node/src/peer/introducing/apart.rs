@@ -18,7 +18,7 @@ const LASTING: Duration = ms(4_000);
 const SHOWING: Duration = ms(19_000);
 /// They are forgotten once they have not asked the introducer for this long.
 const STALE: Duration = ms(45_000);
-/// For so long after they have answered us they count as in reach. A frozen call merges with none.
+/// For so long after they have answered us they count as in reach. A call without a majority merges with none.
 const IN_REACH: Duration = ms(15_000);
 /// How often we look who has.
 const REVIEW_EVERY: Duration = ms(1_000);

@@ -102,7 +102,7 @@ impl Session {
             missing: missing.collect(),
             alert_count: alerts.len() as u32,
             alerts,
-            is_frozen: matches!(status.phase, Phase::CutOff | Phase::Returning),
+            lacks_majority: matches!(status.phase, Phase::CutOff | Phase::Returning),
             loss_percent: (100.0 * loss).round() as u8,
             round_trip_ms: links()
                 .map(|it| it.round_trip.as_millis() as u32)

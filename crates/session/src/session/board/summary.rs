@@ -15,7 +15,7 @@ pub(super) struct Summary {
     pub alert_count: u32,
     /// As many as fit: whose, and the start of its words.
     pub alerts: Vec<(String, Option<String>)>,
-    pub is_frozen: bool,
+    pub lacks_majority: bool,
     /// The worst of its poster's links.
     pub loss_percent: u8,
     pub round_trip_ms: u32,

@@ -76,19 +76,19 @@ pub(crate) struct Asked {
     among: usize,
 }
 
-/// The last steps of a branch, and the closing that ended it, if one did.
+/// The last steps of a branch, and the recovery that ended it, if one did.
 #[derive(Deserialize)]
 #[expect(dead_code, reason = "it is only stepped over")]
 pub(crate) struct Stretch {
     charter: Charter<V3>,
     after: u32,
     steps: Vec<(Step<V3>, Certificate)>,
-    closing: Option<Closing>,
+    recovery: Option<Recovery>,
 }
 
 #[derive(Deserialize)]
 #[expect(dead_code, reason = "it is only stepped over")]
-struct Closing {
+struct Recovery {
     closed: Digest,
     roll: Vec<Signer>,
     unfinished: Vec<Step<V3>>,

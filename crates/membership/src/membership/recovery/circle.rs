@@ -63,13 +63,13 @@ impl Membership {
         self.seeker.stand_by(now);
         let address = self.address_of(net, &founder.1);
         let above = above.or(address.map(|address| (founder.0, address)));
-        self.closings.above = above.map(|(device, at)| Above(device, at, Retry::default()));
+        self.recoveries.above = above.map(|(device, at)| Above(device, at, Retry::default()));
         self.meet_above(now, net);
     }
 
     /// Knocks at the signer above us, and once that has answered asks it to pass everything on.
     pub(super) fn meet_above(&mut self, now: Time, net: &mut dyn Net) {
-        let Some(Above(device, address, mut retry)) = self.closings.above.take() else { return };
+        let Some(Above(device, address, mut retry)) = self.recoveries.above.take() else { return };
         let is_there = |voice: &_| {
             let seat = self.presence.seats().iter().find(|seat| seat.voice == *voice);
             seat.is_none_or(|seat| seat.in_touch)
@@ -84,7 +84,7 @@ impl Membership {
         }
         if retry.tries() <= MAX_KNOCKS {
             self.wake_by(retry.due_at().min(now + crate::tuning::BUSY_TICK));
-            self.closings.above = Some(Above(device, address, retry));
+            self.recoveries.above = Some(Above(device, address, retry));
         }
     }
 }

@@ -46,7 +46,7 @@ pub struct Model {
     /// Whether a sure member may claim only a record, as it does when it sees that others have
     /// retired. Here it may at any time, and need not say the same when it signs.
     pub modest: bool,
-    /// The call is the successor of a closing, and its last so many members restarted before they
+    /// The call is the successor of a recovery, and its last so many members restarted before they
     /// heard the end of that. They start with only the closed call's record, which may outlast this
     /// call's.
     pub unheard: usize,

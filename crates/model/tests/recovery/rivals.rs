@@ -1,4 +1,4 @@
-//! Two closings of one view. Any member's line in either roll may be its twin's, and may give it no seat.
+//! Two recoveries of one view. Any member's line in either roll may be its twin's, and may give it no seat.
 //!
 //! Everybody signs whatever is valid, so the order of messages adds nothing. Then each owner goes on
 //! in the successor that does the most harm.
@@ -20,7 +20,7 @@ enum Lapse {
 type Line = (bool, SignerSeat);
 
 /// Every roll that closes the view, with its successor.
-fn closings(papers: &mut Papers, lapse: Option<Lapse>) -> Vec<(Vec<Line>, View)> {
+fn recoveries(papers: &mut Papers, lapse: Option<Lapse>) -> Vec<(Vec<Line>, View)> {
     let places = [SignerSeat::Seated, SignerSeat::Withheld, SignerSeat::Left];
     let entry = |&(is_twin, place): &Line| match is_twin && lapse != Some(Lapse::TwinsPassForOwners)
     {
@@ -39,7 +39,7 @@ fn closings(papers: &mut Papers, lapse: Option<Lapse>) -> Vec<(Vec<Line>, View)>
 
 fn can_both_have_a_quorum(members: usize, lapse: Option<Lapse>) -> bool {
     let mut papers = Papers::new(members, Change::Reseat);
-    let closings = closings(&mut papers, lapse);
+    let recoveries = recoveries(&mut papers, lapse);
     // The owners who go on in it are bits.
     let has_quorum = |(roll, first): &(Vec<Line>, View), rival: &[Line], owners: u32| {
         let votes = |who: &usize| {
@@ -53,8 +53,9 @@ fn can_both_have_a_quorum(members: usize, lapse: Option<Lapse>) -> bool {
         };
         (0..members).filter(votes).count() >= first.majority()
     };
-    assert!(closings.iter().any(|it| has_quorum(it, &it.0, !0)), "safe in vain");
-    let mut pairs = closings.iter().flat_map(|one| closings.iter().map(move |other| (one, other)));
+    assert!(recoveries.iter().any(|it| has_quorum(it, &it.0, !0)), "safe in vain");
+    let mut pairs =
+        recoveries.iter().flat_map(|one| recoveries.iter().map(move |other| (one, other)));
     pairs.any(|(one, other)| {
         (0..1 << members).any(|it| has_quorum(one, &other.0, it) && has_quorum(other, &one.0, !it))
     })

@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Name, Random, Signature};
 use muster_consensus::{
-    Act, Charter, Claim, Closing, Content, Mandate, Memory, Question, Request, RollEntry, Seat,
-    SeatKey, SignedAct, SignedClosing, Signer, SignerSeat, Step, View, ViewNumber, Voter, Voucher,
+    Act, Charter, Claim, Content, Mandate, Memory, Question, Recovery, Request, RollEntry, Seat,
+    SeatKey, SignedAct, SignedRecovery, Signer, SignerSeat, Step, View, ViewNumber, Voter, Voucher,
 };
 
 pub const MOST: usize = 4;
@@ -129,9 +129,9 @@ impl Papers {
     /// What `who`, as it is `now`, makes of the roll of `lines`.
     pub fn sign(&mut self, lives: Lives, lines: Lines, who: usize, now: Line) -> Option<Signed> {
         if !self.signed.contains_key(&(lives, lines, who, now)) {
-            let (closing, entry) = (self.closing(lives, lines), self.entry(lives, who, now));
+            let (recovery, entry) = (self.recovery(lives, lines), self.entry(lives, who, now));
             let mut signer = Signer::default();
-            let signature = signer.sign(&self.first, &closing, &entry, &self.devices[who]);
+            let signature = signer.sign(&self.first, &recovery, &entry, &self.devices[who]);
             self.signed.insert((lives, lines, who, now), signature.map(|it| (signer, it)));
         }
         self.signed[&(lives, lines, who, now)].clone()
@@ -143,7 +143,7 @@ impl Papers {
         let signatures = listed
             .map(|(who, line)| self.sign(lives, lines, who, line).expect("it did").1)
             .collect();
-        let deed = SignedClosing { closing: Arc::new(self.closing(lives, lines)), signatures };
+        let deed = SignedRecovery { recovery: Arc::new(self.recovery(lives, lines)), signatures };
         let successor = deed.verify(&self.first).expect("what everybody signs is a deed");
         successor.barred.contains(&self.devices[self.members - 1].device())
     }
@@ -152,18 +152,19 @@ impl Papers {
     pub fn successor(&mut self, entries: &[(Memory, SignerSeat)]) -> Option<View> {
         let line = Line { life: 1, lives: 0, sure: false, has_record: true, has_voted: false };
         let lines = std::array::from_fn(|who| (who < self.members).then_some(line));
-        let mut closing = self.closing([0; MOST], lines);
-        for (entry, (memory, place)) in closing.roll.iter_mut().zip(entries) {
+        let mut recovery = self.recovery([0; MOST], lines);
+        for (entry, (memory, place)) in recovery.roll.iter_mut().zip(entries) {
             (entry.memory, entry.place) = (*memory, *place);
         }
-        closing.founder =
-            closing.roll.iter().find(|it| it.place == SignerSeat::Seated)?.seat.device;
-        let sign = |(entry, device)| Signer::default().sign(&self.first, &closing, entry, device);
-        let signatures = closing.roll.iter().zip(&self.devices).map(sign).collect::<Option<_>>()?;
-        SignedClosing { closing: Arc::new(closing), signatures }.verify(&self.first)
+        recovery.founder =
+            recovery.roll.iter().find(|it| it.place == SignerSeat::Seated)?.seat.device;
+        let sign = |(entry, device)| Signer::default().sign(&self.first, &recovery, entry, device);
+        let signatures =
+            recovery.roll.iter().zip(&self.devices).map(sign).collect::<Option<_>>()?;
+        SignedRecovery { recovery: Arc::new(recovery), signatures }.verify(&self.first)
     }
 
-    fn closing(&mut self, lives: Lives, lines: Lines) -> Closing {
+    fn recovery(&mut self, lives: Lives, lines: Lines) -> Recovery {
         let unfinished = lines.iter().flatten().any(|line| line.has_voted);
         let steps = Vec::from_iter(unfinished.then(|| self.step(lives).0));
         let listed = lines.into_iter().enumerate().filter_map(|(who, line)| Some((who, line?)));
@@ -171,7 +172,7 @@ impl Papers {
         let seated = self.members - usize::from(unfinished && self.change == Change::Expel);
         roll.iter_mut().skip(seated).for_each(|entry| entry.place = SignerSeat::Withheld);
         let (founder, ticket) = (self.devices[0].device(), self.devices[MOST].device());
-        Closing { view: self.first.hash(), roll, steps, founder, ticket, keying: Digest([0; 32]) }
+        Recovery { view: self.first.hash(), roll, steps, founder, ticket, keying: Digest([0; 32]) }
     }
 
     fn entry(&mut self, lives: Lives, who: usize, line: Line) -> RollEntry {

@@ -65,7 +65,7 @@ fn where_that_newcomer_must_sign_the_rest_are_told_and_regroup() {
     let (id, ticket) = (call.branch_ids(0), call.advance(500).invite(0));
     call.take_traces();
     call.join("4", &ticket).within(2_000, |call| call.take_traces().iter().any(votes));
-    // Those who did not vote wait for a closing first.
+    // Those who did not vote wait for a recovery first.
     call.make("4", "kill")
         .restart("0-3", "intact")
         .advance(1_000)
@@ -75,7 +75,7 @@ fn where_that_newcomer_must_sign_the_rest_are_told_and_regroup() {
 }
 
 #[test]
-fn those_who_never_restarted_talk_on_through_a_closing() {
+fn those_who_never_restarted_talk_on_through_a_recovery() {
     let mut call = Incident::with_members(5);
     call.listen().take_traces();
     call.restart("0-2", "intact").becomes_call_of("0-4", 2_000);
@@ -100,7 +100,7 @@ fn an_expulsion_that_a_blackout_cuts_short_holds_in_the_successor() {
 }
 
 #[test]
-fn a_dropped_member_follows_two_closings_unasked() {
+fn a_dropped_member_follows_two_recoveries_unasked() {
     let mut call = call_by_hand(4);
     call.make("3", "kill").advance(4_000);
     for _ in 0..2 {
@@ -113,7 +113,7 @@ fn a_dropped_member_follows_two_closings_unasked() {
 }
 
 #[test]
-fn a_dropped_member_follows_more_closings_than_a_view_has_ancestors() {
+fn a_dropped_member_follows_more_recoveries_than_a_view_has_ancestors() {
     let mut call = call_by_hand(3);
     black_out(call.advance(200), "0-2");
     call.make("2", "kill").advance(4_000);
@@ -231,11 +231,11 @@ fn a_call_of_two_goes_on_though_a_member_died_while_it_was_being_reseated() {
 }
 
 #[test]
-fn one_regroup_each_is_enough_for_old_disks_that_are_many_closings_behind() {
+fn one_regroup_each_is_enough_for_old_disks_that_are_many_recoveries_behind() {
     let mut call = call_by_hand(3);
     call.advance(500).make("0", "snapshot");
-    for closings in 0..5 {
-        if closings == 2 {
+    for recoveries in 0..5 {
+        if recoveries == 2 {
             call.make("2", "snapshot");
         }
         call.make("0-2", "kill").restart("0-2", "intact").becomes_call_of("0-2", 5_000);

@@ -1,4 +1,4 @@
-//! Letting a third into a call of two that a full disk has frozen.
+//! Letting a third into a call of two that a full disk has left without a majority.
 //!
 //! The member whose disk is sound gives up its vote, closes the call, and goes on alone. It then seats
 //! the third, and the other member again. The two talk on in the closed call meanwhile.
@@ -22,13 +22,13 @@ impl Membership {
         let will = self.is_beside_a_full_disk(now);
         // A knock can be replayed, so it must have shown that it hears us.
         if let Some(at) = net.health(peer).and_then(|it| it.in_touch_at).filter(|_| will) {
-            self.closings.third_until = at + WISH_LIFE;
+            self.recoveries.third_until = at + WISH_LIFE;
         }
         will
     }
 
     pub(super) fn makes_way_for_third(&self, now: Time) -> bool {
-        now < self.closings.third_until && self.is_beside_a_full_disk(now)
+        now < self.recoveries.third_until && self.is_beside_a_full_disk(now)
     }
 
     /// Whether we can vote in a call of two, and the other member is there and cannot.

@@ -1,10 +1,10 @@
-//! The founder's side of a closing: gathering offers, drawing up the roll, and counting signatures.
+//! The founder's side of a recovery: gathering offers, drawing up the roll, and counting signatures.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Digest, Incarnation, Signature, Time};
-use muster_consensus::{Change, Closing, Memory, RollEntry, SignerSeat, Step};
+use muster_consensus::{Change, Memory, Recovery, RollEntry, SignerSeat, Step};
 use muster_keys::{Epoch, Holder};
 use muster_net::{Delivery, Net, Work};
 
@@ -58,7 +58,7 @@ impl Gathering {
         }
     }
 
-    /// The successor's first epoch, if the closing with this hash is ours.
+    /// The successor's first epoch, if the recovery with this hash is ours.
     pub fn epoch_of(self, hash: Digest) -> Option<Epoch> {
         Some(self.count.filter(|count| count.hash == hash)?.epoch)
     }
@@ -73,21 +73,22 @@ impl Gathering {
 
 impl Membership {
     /// Whether our roll is out, and all who have yet to sign it are in touch.
-    pub(in crate::membership) fn is_closing(&self) -> bool {
-        let Some(count) = self.closings.gathering.as_ref().and_then(|it| it.count.as_ref()) else {
+    pub(in crate::membership) fn is_recovering(&self) -> bool {
+        let Some(count) = self.recoveries.gathering.as_ref().and_then(|it| it.count.as_ref())
+        else {
             return false;
         };
         let mut seats = self.presence.seats().iter();
         seats.all(|seat| seat.in_touch || count.signatures.contains_key(&seat.device))
     }
 
-    /// Whether a closing would have the owners that it needs, and the newcomers, as far as our own
+    /// Whether a recovery would have the owners that it needs, and the newcomers, as far as our own
     /// vote shows.
     pub(in crate::membership) fn may_close(&self, net: &dyn Net) -> bool {
         let step = self.voter.acceptor().accepted().map(|accepted| &accepted.step);
         let owners = self.presence.seats().iter().filter(|it| !it.status.is(Flag::Stranger));
         self.view().is_some_and(|view| {
-            let signers = Closing::signers(view, step);
+            let signers = Recovery::signers(view, step);
             owners.count() >= view.majority()
                 && signers[view.seats.len()..]
                     .iter()
@@ -97,9 +98,9 @@ impl Membership {
 
     /// Whether `device` has no seat, but an unfinished vote would give it one, so that it must sign.
     pub(in crate::membership) fn needs_signature_of(&self, view: &View, device: &DeviceId) -> bool {
-        let signers = |ours: &Gathering| Closing::signers(view, &ours.steps());
+        let signers = |ours: &Gathering| Recovery::signers(view, &ours.steps());
         view.seat(device).is_none()
-            && self.closings.gathering.as_ref().is_some_and(|ours| signers(ours).contains(device))
+            && self.recoveries.gathering.as_ref().is_some_and(|ours| signers(ours).contains(device))
     }
 
     /// Gives up our own roll for that of `founder`, unless ours goes first. So of two founders, each
@@ -107,9 +108,9 @@ impl Membership {
     pub(super) fn defer_to(&mut self, view: &View, founder: &DeviceId) -> bool {
         let goes_first =
             self.founders(view).into_iter().find(|it| [self.me.0, *founder].contains(it));
-        let defers = goes_first == Some(*founder) || !self.is_closing();
+        let defers = goes_first == Some(*founder) || !self.is_recovering();
         if defers && *founder != self.me.0 {
-            self.closings.gathering = None;
+            self.recoveries.gathering = None;
         }
         defers
     }
@@ -139,13 +140,13 @@ impl Membership {
     }
 
     pub(super) fn gather(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) {
-        let ours = self.closings.gathering.take().filter(|ours| ours.view == view.hash());
+        let ours = self.recoveries.gathering.take().filter(|ours| ours.view == view.hash());
         let called_for = ours.as_ref().is_some_and(|ours| ours.count.is_some())
             || !self.presence.could_have_quorum()
             || self.has_nobody_to_lead(view)
             || self.makes_way_for_third(now);
         let is_owner = view.seat(&self.me.0).is_some() && !self.is_stranger();
-        if !called_for || !is_owner || self.has_renounced() || self.closings.done.is_some() {
+        if !called_for || !is_owner || self.has_renounced() || self.recoveries.done.is_some() {
             return;
         }
         let mut ours = ours.unwrap_or_else(|| Gathering::new(now, view));
@@ -154,7 +155,7 @@ impl Membership {
         before.retain(|_| !self.makes_way_for_third(now));
         let mut seats = self.presence.seats().iter();
         if seats
-            .any(|it| !it.in_touch || (it.status.is(Flag::Closing) && before.contains(&it.device)))
+            .any(|it| !it.in_touch || (it.status.is(Flag::Recovery) && before.contains(&it.device)))
         {
             ours.passed_over_at = now;
         }
@@ -164,7 +165,7 @@ impl Membership {
         if ours.count.is_some() || now >= turn.max(ours.rests_until) {
             self.work_on(now, net, view, &mut ours);
         }
-        self.closings.gathering = Some(ours);
+        self.recoveries.gathering = Some(ours);
     }
 
     fn work_on(&mut self, now: Time, net: &mut dyn Net, view: &View, ours: &mut Gathering) {
@@ -188,7 +189,7 @@ impl Membership {
         });
         ours.count.take_if(|_| ours.offers.len() < offered);
         let again = REPEAT_EVERY + 2 * self.presence.round_trip();
-        let signers = Closing::signers(view, &ours.steps());
+        let signers = Recovery::signers(view, &ours.steps());
         let missing: Vec<_> = signers.iter().filter(|it| !ours.offers.contains_key(it)).collect();
         for device in &missing {
             let Some(&voice) = voices.get(device) else {
@@ -273,21 +274,21 @@ impl Membership {
         });
         let adds: Vec<_> = welcomed.map(|(offer, _)| offer.key_package.as_slice()).collect();
         let kept = self.ticket_to_keep(view, &steps);
-        let (heir, _) = &mut *self.closings.heir.as_mut()?.0;
+        let (heir, _) = &mut *self.recoveries.heir.as_mut()?.0;
         let (view_hash, founder, ticket) = (
             view.hash(),
             self.me.0,
             kept.unwrap_or_else(|| heir.tickets.propose(&mut heir.random)),
         );
-        let closing =
-            Closing { view: view_hash, roll, steps, founder, ticket, keying: Digest([0; 32]) };
+        let recovery =
+            Recovery { view: view_hash, roll, steps, founder, ticket, keying: Digest([0; 32]) };
         // The key is dear, so it is made last.
         let (epoch, keying) =
-            closing.is_valid(view).then(|| heir.key.keyring.found(&adds).ok())??;
-        let closing = Arc::new(Closing { keying: keying.digest(), ..closing });
+            recovery.is_valid(view).then(|| heir.key.keyring.found(&adds).ok())??;
+        let recovery = Arc::new(Recovery { keying: keying.digest(), ..recovery });
         let (hash, tree, addresses) =
-            (closing.hash(), epoch.tree().into(), self.all_hints(net, view));
-        let roll = Arc::new(Roll { closing, keying: Arc::new(keying), tree, addresses });
+            (recovery.hash(), epoch.tree().into(), self.all_hints(net, view));
+        let roll = Arc::new(Roll { recovery, keying: Arc::new(keying), tree, addresses });
         Some(SignatureCount { roll, hash, epoch, signatures: BTreeMap::new(), sent_at: now })
     }
 
@@ -302,7 +303,7 @@ impl Membership {
     }
 
     pub(super) fn take_offer(&mut self, view: &View, from: Holder, offer: Arc<SigningOffer>) {
-        let Some(ours) = self.closings.gathering.as_mut() else { return };
+        let Some(ours) = self.recoveries.gathering.as_mut() else { return };
         let (SigningOffer { entry, step, key_package }, known) =
             (&*offer, ours.offers.get(&from.0));
         let reported = step.as_ref().and_then(|step| step.apply(view)).map(|next| next.hash());
@@ -324,19 +325,19 @@ impl Membership {
         hash: Digest,
         signature: Signature,
     ) {
-        let Some(Gathering { count: Some(count), offers, .. }) = &mut self.closings.gathering
+        let Some(Gathering { count: Some(count), offers, .. }) = &mut self.recoveries.gathering
         else {
             return;
         };
         if count.hash != hash
             || count.signatures.contains_key(&signer)
-            || !Closing::is_signed(hash, &signer, &signature)
+            || !Recovery::is_signed(hash, &signer, &signature)
         {
             return;
         }
         count.signatures.insert(signer, signature);
         count.sent_at = now;
-        let signers = || count.roll.closing.roll.iter().map(|entry| &entry.seat.device);
+        let signers = || count.roll.recovery.roll.iter().map(|entry| &entry.seat.device);
         if let Some(all) = signers().map(|it| count.signatures.get(it).copied()).collect() {
             let voices: Vec<_> = signers().map(|device| offers[device].0).collect();
             self.tell_signers(now, net, &voices, Close::Done(hash, all));
@@ -350,7 +351,7 @@ impl Membership {
             _ if !voices.contains(&self.me.1) => {}
             // Once we are in the successor our voice goes first, to people who are not there yet.
             Message::Close(Close::Done(..)) if net.pressure(now).cap.is_some() => {
-                self.closings.held_done = Some((now, message))
+                self.recoveries.held_done = Some((now, message))
             }
             _ => self.send(now, net, self.me.1, message),
         }

@@ -32,7 +32,7 @@ fn a_hang_up_on_an_old_tablet_does_not_unseat_the_spare() {
     assert!(call.gap(4, 0) <= 500 && call.gap(0, 4) <= 500);
 }
 
-/// Whether one of five learns that it was expelled while away, with so many closings `before` and `after` that.
+/// Whether one of five learns that it was expelled while away, with so many recoveries `before` and `after` that.
 fn learns_of_its_expulsion(seed: u64, before: usize, after: usize) -> bool {
     let (mut call, _) = crate::disks::call_of(5, seed);
     let (away, rest) = [(4, "0-3"), (0, "1-4")][seed as usize % 2];
@@ -50,7 +50,7 @@ fn learns_of_its_expulsion(seed: u64, before: usize, after: usize) -> bool {
 }
 
 #[test]
-fn one_who_was_away_learns_of_an_expulsion_before_or_after_a_closing() {
+fn one_who_was_away_learns_of_an_expulsion_before_or_after_a_recovery() {
     for_seeds(0..8, |seed| {
         let (before, after) = [(0, 1), (0, 2), (1, 0), (2, 0)][seed as usize / 2 % 4];
         assert!(learns_of_its_expulsion(seed, before, after));
@@ -58,7 +58,7 @@ fn one_who_was_away_learns_of_an_expulsion_before_or_after_a_closing() {
 }
 
 #[test]
-fn one_who_was_away_learns_of_an_expulsion_between_two_closings() {
+fn one_who_was_away_learns_of_an_expulsion_between_two_recoveries() {
     for_seeds(0..8, |seed| {
         let (before, after) = [(1, 1), (1, 2), (2, 1), (2, 2)][seed as usize / 2 % 4];
         assert!(learns_of_its_expulsion(seed, before, after), "it is not told");

@@ -2,35 +2,35 @@
 
 use std::sync::Arc;
 
-use muster_media::{Frame, RUNGS};
+use muster_media::{BITRATE_LEVELS, Frame};
 use muster_voice::{Clip, Ears, FRAME, Mouth, Reel};
 use rand::{RngExt, SeedableRng};
 
 use crate::signal::*;
 
 /// Makes every step, up and down.
-fn rung(frame: usize) -> usize {
-    RUNGS[[0, 1, 2, 1, 0, 2][frame / 8 % 6]]
+fn bitrate_level(frame: usize) -> usize {
+    BITRATE_LEVELS[[0, 1, 2, 1, 0, 2][frame / 8 % 6]]
 }
 
 fn stepping(samples: &[f32]) -> Vec<Frame> {
     let mut mouth = Mouth::default();
     let spoken = samples.chunks(FRAME).enumerate().flat_map(|(n, period)| {
-        mouth.set_rung(rung(n));
+        mouth.set_bitrate_level(bitrate_level(n));
         mouth.capture(at(n * 20), at(n * 20), period, Some(OPS))
     });
     spoken.map(|it| it.frame).collect()
 }
 
 #[test]
-fn every_frame_has_the_size_of_its_rung_whatever_the_sound() {
+fn every_frame_has_the_size_of_its_level_whatever_the_sound() {
     let mut dice = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let noise = Vec::from_iter((0..16_000).map(|_| dice.random_range(-1.0..1.0)));
     let tone = Vec::from_iter((0..16_000).map(|n| 0.4 * (n as f32 * 0.4).sin()));
     for sound in [vowel(1), vec![0.0; 16_000], noise, tone] {
         let frames = stepping(&sound);
         let sizes = Vec::from_iter(frames.iter().map(|it| it.payload.len()));
-        assert_eq!(sizes, Vec::from_iter((0..50).map(rung)));
+        assert_eq!(sizes, Vec::from_iter((0..50).map(bitrate_level)));
         assert!(frames.iter().all(Reel::takes));
     }
 }

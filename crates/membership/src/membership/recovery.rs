@@ -1,4 +1,4 @@
-//! A signer's side of closing a call that can never vote again: offering, signing, and following.
+//! A signer's side of recovering a call that can never vote again: offering, signing, and following.
 //!
 //! All goes through one member, the founder, in two round trips. Each signer sends along a key
 //! package, so the successor's first view seats them all. The rules are in `muster_consensus`.
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use muster_base::{BranchId, DeviceId, Digest, Incarnation, Retry, Signature, Time};
 use muster_consensus::{
-    Closing, HangUp, Memory, RollEntry, SignedAct, SignedClosing, Signer, SignerSeat, Step,
+    HangUp, Memory, Recovery, RollEntry, SignedAct, SignedRecovery, Signer, SignerSeat, Step,
 };
 use muster_keys::{Epoch, Holder, Keying};
 use muster_net::{Fact, Net, Ping, Work};
@@ -32,7 +32,7 @@ use crate::{Ending, Lead, Output, Trace, View, ViewNumber};
 /// How many of one founder's rolls a signer keeps.
 const ROLLS_KEPT: usize = 4;
 
-/// The messages of a closing, in the order in which they are sent.
+/// The messages of a recovery, in the order in which they are sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Close {
     /// The sender would close this view.
@@ -42,13 +42,13 @@ pub(crate) enum Close {
     /// With the hash of the view.
     Offer(Digest, Arc<SigningOffer>),
     Roll(Arc<Roll>),
-    /// With the hash of the closing.
+    /// With the hash of the recovery.
     Signed(Digest, Signature),
-    /// Everybody has signed the closing with this hash.
+    /// Everybody has signed the recovery with this hash.
     Done(Digest, Vec<Signature>),
     /// The sender has this view of a call that the receiver's succeeds.
     Whither(BranchId, ViewNumber),
-    /// The way on from there, through as many closings as fit.
+    /// The way on from there, through as many recoveries as fit.
     Way(BranchId, Vec<Stage>),
     /// For a keeper that was no signer.
     Stretch(Stretch),
@@ -67,19 +67,19 @@ pub(crate) struct SigningOffer {
     key_package: ByteBuf,
 }
 
-/// A closing, and all that a signer needs to be on the air in the successor.
+/// A recovery, and all that a signer needs to be on the air in the successor.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Roll {
-    closing: Arc<Closing>,
+    recovery: Arc<Recovery>,
     keying: Arc<Keying>,
     tree: ByteBuf,
     /// Of the seats of the view that is closed.
     addresses: Addresses,
 }
 
-/// Our part in closings.
+/// Our part in recoveries.
 #[derive(Default)]
-pub(super) struct Closings {
+pub(super) struct Recoveries {
     signer: Signer,
     /// Our life in the successor, which has no id yet, and its key package.
     heir: Option<(Box<Newborn>, ByteBuf)>,
@@ -97,15 +97,15 @@ pub(super) struct Closings {
     gathering: Option<Gathering>,
     above: Option<Above>,
     parts: parts::Parts,
-    /// The call has gone on past a closing that we signed, and we have resumed it, if only to try it.
+    /// The call has gone on past a recovery that we signed, and we have resumed it, if only to try it.
     pub outlived: bool,
     /// Until when somebody waits whom only a full disk keeps out.
     third_until: Time,
-    /// We have come here by a closing, so nobody has asked for this branch.
+    /// We have come here by a recovery, so nobody has asked for this branch.
     pub is_heir: bool,
 }
 
-impl Closings {
+impl Recoveries {
     /// Whether everybody has signed.
     pub fn is_done(&self) -> bool {
         self.done.is_some()
@@ -122,15 +122,15 @@ struct Signed {
 }
 
 impl Membership {
-    /// Whether we have signed a closing, and so cast no vote in the newest view.
+    /// Whether we have signed a recovery, and so cast no vote in the newest view.
     pub fn has_closed(&self) -> bool {
-        self.view().is_some_and(|view| self.closings.signer.is_retired(view))
+        self.view().is_some_and(|view| self.recoveries.signer.is_retired(view))
     }
 
-    /// Whether everybody signed a closing, and a later view shows that the call went on regardless.
-    pub fn has_outlived_closing(&self) -> bool {
-        let done = self.closings.done.as_ref();
-        self.closings.outlived || done.is_some_and(|(closed, _)| self.number() > closed.next())
+    /// Whether everybody signed a recovery, and a later view shows that the call went on regardless.
+    pub fn has_outlived_recovery(&self) -> bool {
+        let done = self.recoveries.done.as_ref();
+        self.recoveries.outlived || done.is_some_and(|(closed, _)| self.number() > closed.next())
     }
 
     /// The call that this one succeeds.
@@ -147,9 +147,9 @@ impl Membership {
         close: Close,
     ) {
         match close {
-            Close::Signed(..) if self.retired && now < self.closings.spreads_until => {}
+            Close::Signed(..) if self.retired && now < self.recoveries.spreads_until => {}
             Close::Signed(..) if self.retired => {
-                if let Some((_, done)) = self.closings.done.clone() {
+                if let Some((_, done)) = self.recoveries.done.clone() {
                     self.send(now, net, from.1, Message::Close(done));
                 }
             }
@@ -169,7 +169,7 @@ impl Membership {
             Close::Offer(..) => {}
             // A roll can make us give up our own, and is answered with our offer.
             Close::Roll(roll) => {
-                if [from.0, roll.closing.founder].iter().all(|it| view.seat(it).is_some()) {
+                if [from.0, roll.recovery.founder].iter().all(|it| view.seat(it).is_some()) {
                     self.sign_roll(now, net, view, roll)
                 }
             }
@@ -188,7 +188,7 @@ impl Membership {
                 self.open_gates(now, net, view)
             }
             Close::Part(part) if view.seat(&from.0).is_some() => {
-                if let Some(roll) = self.closings.parts.add(part) {
+                if let Some(roll) = self.recoveries.parts.add(part) {
                     self.handle_close(now, net, view, from, roll);
                 }
             }
@@ -200,14 +200,14 @@ impl Membership {
     }
 
     /// Does what is due as a signer and as a founder.
-    pub(super) fn pursue_closing(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) {
-        let outlived = self.closings.done.take_if(|(closed, _)| view.number > closed.next());
-        self.closings.outlived |= outlived.is_some();
+    pub(super) fn pursue_recovery(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) {
+        let outlived = self.recoveries.done.take_if(|(closed, _)| view.number > closed.next());
+        self.recoveries.outlived |= outlived.is_some();
         let clear = net.pace(now, Work::Bulk).is_zero();
         let has_left = |(at, _): &mut (Time, _)| (now > *at && clear) || now - *at > REPEAT_EVERY;
-        if let Some((_, done)) = self.closings.held_done.take_if(has_left) {
+        if let Some((_, done)) = self.recoveries.held_done.take_if(has_left) {
             self.send(now, net, self.me.1, done);
-        } else if self.closings.held_done.is_some() {
+        } else if self.recoveries.held_done.is_some() {
             self.wake_by(now + BUSY_TICK);
         }
         self.introduce(now, net, view);
@@ -219,10 +219,10 @@ impl Membership {
             return;
         }
         let (again, mut due) = (REPEAT_EVERY + 2 * self.presence.round_trip(), Vec::new());
-        for signed in self.closings.signed.values_mut().filter_map(|rolls| rolls.first_mut()) {
+        for signed in self.recoveries.signed.values_mut().filter_map(|rolls| rolls.first_mut()) {
             if signed.retry.poll(now, again, 3 * REPEAT_EVERY, &mut self.random) {
                 due.push((
-                    signed.roll.closing.founder,
+                    signed.roll.recovery.founder,
                     Close::Signed(signed.hash, signed.signature),
                 ));
             }
@@ -234,8 +234,8 @@ impl Membership {
 
     /// The heir's incarnation and key package may be in use, in a successor that we never saw.
     fn forget_past_rolls(&mut self) {
-        if !self.has_closed() && !std::mem::take(&mut self.closings.signed).is_empty() {
-            self.closings.heir = None;
+        if !self.has_closed() && !std::mem::take(&mut self.recoveries.signed).is_empty() {
+            self.recoveries.heir = None;
         }
     }
 
@@ -278,7 +278,7 @@ impl Membership {
         });
         let accepted = self.voter.acceptor().accepted().map(|it| (it.view, it.step.clone()));
         let (vote, step) = accepted.or_else(|| self.held_up_expulsion(view)).unzip();
-        let (heir, key_package) = self.closings.heir.get_or_insert_with(|| {
+        let (heir, key_package) = self.recoveries.heir.get_or_insert_with(|| {
             let mut heir = Self::new(now, self.who.clone(), self.random.fork(), self.branch_id);
             let key_package = heir.0.key.keyring.key_package();
             (Box::new(heir), key_package.into())
@@ -293,30 +293,31 @@ impl Membership {
     }
 
     fn sign_roll(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>, roll: Arc<Roll>) {
-        let (closing, founder) = (&roll.closing, roll.closing.founder);
-        let fits = closing.view == view.hash() && closing.keying == roll.keying.digest();
-        if !fits || self.closings.heir.is_none() || !self.defer_to(view, &founder) {
+        let (recovery, founder) = (&roll.recovery, roll.recovery.founder);
+        let fits = recovery.view == view.hash() && recovery.keying == roll.keying.digest();
+        if !fits || self.recoveries.heir.is_none() || !self.defer_to(view, &founder) {
             return;
         }
         if self.must_catch_up(now, view) {
             return;
         }
         let entry = self.offer(now, view, founder).entry;
-        let Some(signature) = self.closings.signer.sign(view, closing, &entry, &self.who.identity)
+        let Some(signature) =
+            self.recoveries.signer.sign(view, recovery, &entry, &self.who.identity)
         else {
             let voice = self.voice_of(net, &founder);
             return voice.into_iter().for_each(|it| self.send_offer(now, net, view, (founder, it)));
         };
         // That successor's quorum is the smaller for our absence, so we must not swell another's.
-        if closing.entry(&self.me.0).is_some_and(|entry| entry.place != SignerSeat::Seated) {
+        if recovery.entry(&self.me.0).is_some_and(|entry| entry.place != SignerSeat::Seated) {
             self.renounce_heirs();
         }
         self.note_addresses(view, &roll.addresses);
         if view.seats.len() > FEW + 1 {
             self.seeker.stand_by(now);
         }
-        let (view, hash) = (view.clone(), closing.hash());
-        let rolls = self.closings.signed.entry(founder).or_default();
+        let (view, hash) = (view.clone(), recovery.hash());
+        let rolls = self.recoveries.signed.entry(founder).or_default();
         rolls.retain(|it| it.hash != hash);
         rolls.insert(0, Signed { view, roll, hash, signature, retry: Retry::default() });
         rolls.truncate(ROLLS_KEPT);
@@ -329,11 +330,11 @@ impl Membership {
         if !contacts.any(|(peer, it)| it.view > view.number && !self.is_straggler(peer)) {
             return false;
         }
-        self.closings.outrun.take_if(|(ours, _)| *ours != view.number);
-        now - self.closings.outrun.get_or_insert((view.number, now)).1 < UNPROVEN_AFTER
+        self.recoveries.outrun.take_if(|(ours, _)| *ours != view.number);
+        now - self.recoveries.outrun.get_or_insert((view.number, now)).1 < UNPROVEN_AFTER
     }
 
-    /// False unless this completes a closing that we have signed.
+    /// False unless this completes a recovery that we have signed.
     pub(super) fn handle_done(
         &mut self,
         now: Time,
@@ -341,25 +342,25 @@ impl Membership {
         hash: Digest,
         signatures: Vec<Signature>,
     ) -> bool {
-        let Some(signed) = self.closings.signed.values().flatten().find(|it| it.hash == hash)
+        let Some(signed) = self.recoveries.signed.values().flatten().find(|it| it.hash == hash)
         else {
             return false;
         };
-        let deed = SignedClosing { closing: signed.roll.closing.clone(), signatures };
+        let deed = SignedRecovery { recovery: signed.roll.recovery.clone(), signatures };
         let Some(first) = deed.verify(&signed.view) else { return false };
         let (roll, closed) = (signed.roll.clone(), signed.view.clone());
-        let founded = self.closings.gathering.take().and_then(|ours| ours.epoch_of(hash));
-        self.closings.signed.clear();
-        self.closings.done = Some((closed.number, Close::Done(hash, deed.signatures.clone())));
+        let founded = self.recoveries.gathering.take().and_then(|ours| ours.epoch_of(hash));
+        self.recoveries.signed.clear();
+        self.recoveries.done = Some((closed.number, Close::Done(hash, deed.signatures.clone())));
         if first.seats.len() > FEW + 1 {
-            self.closings.spreads_until = now + REPEAT_EVERY + self.presence.round_trip();
+            self.recoveries.spreads_until = now + REPEAT_EVERY + self.presence.round_trip();
         }
         self.trace(Trace::Rare("closing"));
         // Whoever has no vote there, and wants a seat, goes on knocking and is led there.
-        let has_vote = deed.closing.entry(&self.me.0).is_some_and(|entry| {
+        let has_vote = deed.recovery.entry(&self.me.0).is_some_and(|entry| {
             entry.has_vote() && self.notes.lives.heirs().contains(&entry.seat.incarnation)
         });
-        if let Some((mut heir, _)) = self.closings.heir.take().filter(|_| has_vote) {
+        if let Some((mut heir, _)) = self.recoveries.heir.take().filter(|_| has_vote) {
             self.leave_trail(&mut heir.0, &closed, deed);
             self.go_on(now, net, *heir, Arc::new(first), &roll, founded);
         } else if first.barred.contains(&self.me.0) {
@@ -385,7 +386,7 @@ impl Membership {
         (heir.branch_id, heir.wake_at, heir.post) = (first.branch_id(), now, self.post.clone());
         heir_net.note(now, Fact::Call(first.branch_id(), self.who.identity.clone()));
         // Nobody has talked since the blackout, so the founder's cap is the only one that is known.
-        let founder = self.presence.seats().iter().find(|it| it.device == roll.closing.founder);
+        let founder = self.presence.seats().iter().find(|it| it.device == roll.recovery.founder);
         if let Some(founder) = founder {
             net.note(now, Fact::LikelyCap(u32::from(founder.status.thin_kbit) * 1_000));
         }
@@ -393,7 +394,7 @@ impl Membership {
         let site_of = |device: &DeviceId| net.way(now, &self.voice_of(net, device)?).site;
         heir_net.note(now, Fact::Succeeds(net));
         let camp = net.own().site.filter(|camp| heir_net.own().site == Some(*camp));
-        (heir.closings.is_heir, heir.notes.stay) = (true, self.notes.stay);
+        (heir.recoveries.is_heir, heir.notes.stay) = (true, self.notes.stay);
         heir.inherit(self);
         heir.answer_again(now, self);
         let epoch = founded.or_else(|| heir.key.keyring.join(&roll.keying, &roll.tree).ok());
@@ -404,7 +405,7 @@ impl Membership {
             epoch.map(|epoch| (epoch, roll.keying.clone())),
         );
         heir.book.succeed(&self.book);
-        heir.book.record(&first, roll.closing.hang_ups().cloned());
+        heir.book.record(&first, roll.recovery.hang_ups().cloned());
         for seat in &first.seats {
             heir_net.note(now, Fact::Site(seat.incarnation, site_of(&seat.device).or(camp)));
         }

@@ -1,4 +1,4 @@
-//! Closing a call that can never vote again, so that its people go on in a successor.
+//! Recovery: closing a branch that can never vote again, so that its people go on in a successor.
 //!
 //! Once half of a view's members have restarted, no disk can prove that the view is still open. So
 //! no further view is decided. Instead everybody signs one roll, which says what each remembers,
@@ -24,10 +24,10 @@ use crate::{
 
 /// A proposal to close one view. Its hash begins the successor's id, so no id has two first views.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Closing {
+pub struct Recovery {
     /// The hash of the view that is closed.
     pub view: Digest,
-    /// One entry for each of [`Closing::signers`], in that order.
+    /// One entry for each of [`Recovery::signers`], in that order.
     pub roll: Vec<RollEntry>,
     /// The steps of the unfinished votes in the roll. Any of them may have been chosen.
     pub steps: Vec<Arc<Step>>,
@@ -90,19 +90,19 @@ pub enum Memory {
     Sure,
 }
 
-/// A closing and every signer's signature, in the order of its roll: the link to the successor.
+/// A recovery and every signer's signature, in the order of its roll: the link to the successor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedClosing {
+pub struct SignedRecovery {
     /// What was signed.
-    pub closing: Arc<Closing>,
-    /// For the purpose `muster closing`, over the closing's hash.
+    pub recovery: Arc<Recovery>,
+    /// For the purpose `muster closing`, over the recovery's hash.
     pub signatures: Vec<Signature>,
 }
 
-/// One incarnation's part in closings. It need not be saved: no later incarnation is sure.
+/// One incarnation's part in recoveries. It need not be saved: no later incarnation is sure.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Signer {
-    /// The newest view that may have been chosen, unknown to all, when it signed a closing.
+    /// The newest view that may have been chosen, unknown to all, when it signed a recovery.
     closed: Option<ViewNumber>,
 }
 
@@ -113,15 +113,15 @@ impl Signer {
         self.closed.is_some_and(|closed| view.number <= closed)
     }
 
-    /// Signs and retires, if the closing is valid in our newest `view` and lists us as we are now.
+    /// Signs and retires, if the recovery is valid in our newest `view` and lists us as we are now.
     pub fn sign(
         &mut self,
         view: &View,
-        closing: &Closing,
+        recovery: &Recovery,
         now: &RollEntry,
         identity: &Identity,
     ) -> Option<Signature> {
-        let listed = closing.entry(&identity.device())?;
+        let listed = recovery.entry(&identity.device())?;
         // To retire turns a sure memory into a record, which the roll need not know yet.
         let has_retired = (listed.memory, now.memory) == (Memory::Sure, Memory::Record);
         let is_true = (&listed.seat, &listed.lives, listed.vote)
@@ -129,12 +129,12 @@ impl Signer {
             && (listed.hang_up == now.hang_up || listed.place == SignerSeat::Withheld)
             && (listed.memory == now.memory || has_retired)
             && (listed.place == now.place || listed.place == SignerSeat::Withheld);
-        (is_true && closing.is_valid(view)).then(|| {
-            let mut unfinished = closing.steps.iter().filter_map(|step| step.apply(view));
+        (is_true && recovery.is_valid(view)).then(|| {
+            let mut unfinished = recovery.steps.iter().filter_map(|step| step.apply(view));
             let ahead = if unfinished.any(|next| next.allows_ahead()) { MAX_AHEAD } else { 0 };
             let last = (0..=ahead).fold(view.number, |number, _| number.next());
             self.closed = self.closed.max(Some(last));
-            identity.sign("muster closing", &closing.hash())
+            identity.sign("muster closing", &recovery.hash())
         })
     }
 }
@@ -146,7 +146,7 @@ impl RollEntry {
     }
 }
 
-impl Closing {
+impl Recovery {
     /// Who must sign: the members of `view`, and then the newcomers of `steps`. Those of a step are
     /// spared if every majority of its list holds a majority of `view`, whose word then covers theirs.
     pub fn signers<'a>(
@@ -155,7 +155,7 @@ impl Closing {
     ) -> Vec<DeviceId> {
         let is_covered = |next: View| {
             let new = next.seats.iter().filter(|seat| view.seat(&seat.device).is_none()).count();
-            // A newcomer who is half of its list would be left behind there, frozen.
+            // A newcomer who is half of its list would be left behind there, without a majority.
             next.majority() >= view.majority() + new && 2 * new < next.seats.len()
         };
         let steps = steps.into_iter().filter(|step| !step.apply(view).is_some_and(is_covered));
@@ -235,7 +235,7 @@ impl Closing {
         left.filter_map(|entry| entry.hang_up.as_ref())
     }
 
-    /// Whether `signature` is that of `signer` on the closing with this `hash`.
+    /// Whether `signature` is that of `signer` on the recovery with this `hash`.
     pub fn is_signed(hash: Digest, signer: &DeviceId, signature: &Signature) -> bool {
         signer.signed("muster closing", &hash, signature)
     }
@@ -283,15 +283,15 @@ impl Closing {
     }
 }
 
-impl SignedClosing {
+impl SignedRecovery {
     /// The successor's first view, if this closes `view`.
     pub fn verify(&self, view: &View) -> Option<View> {
-        let (roll, hash) = (&self.closing.roll, self.closing.hash());
+        let (roll, hash) = (&self.recovery.roll, self.recovery.hash());
         let mut signed = roll.iter().zip(&self.signatures);
-        (self.closing.is_valid(view)
+        (self.recovery.is_valid(view)
             && roll.len() == self.signatures.len()
             && signed
-                .all(|(entry, signature)| Closing::is_signed(hash, &entry.seat.device, signature)))
-        .then(|| self.closing.successor(view))?
+                .all(|(entry, signature)| Recovery::is_signed(hash, &entry.seat.device, signature)))
+        .then(|| self.recovery.successor(view))?
     }
 }

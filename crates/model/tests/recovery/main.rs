@@ -1,4 +1,4 @@
-//! An exhaustive check of closings. Every roll is signed and verified by the shipped code.
+//! An exhaustive check of recoveries. Every roll is signed and verified by the shipped code.
 //!
 //! A successor must never run beside an original that still decides, nor lack a chosen expulsion.
 //! No design can ensure that where most disks of a list are bad and one of those is old.
@@ -30,7 +30,7 @@ fn faults_of(model: Model, change: Change) -> Vec<Fault> {
 }
 
 #[test]
-fn a_closing_holds_unless_most_disks_are_bad_and_one_is_old() {
+fn a_recovery_holds_unless_most_disks_are_bad_and_one_is_old() {
     for disks in [&[Intact][..], &[Empty], &[Old, Intact], &[Empty, Empty]] {
         for change in [Change::Reseat, Change::Admit] {
             assert_eq!(faults(disks, change, None), []);
@@ -43,7 +43,7 @@ fn a_closing_holds_unless_most_disks_are_bad_and_one_is_old() {
 }
 
 #[test]
-fn a_closing_holds_beside_twins() {
+fn a_recovery_holds_beside_twins() {
     for disks in [&[Twinned][..], &[Twinned, Twinned]] {
         for change in [Change::Reseat, Change::Admit] {
             assert_eq!(faults(disks, change, None), []);

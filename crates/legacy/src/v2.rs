@@ -56,7 +56,7 @@ pub(crate) enum Vote {
     Tie(Tie),
 }
 
-/// The last steps of a call, and the closing that ended it.
+/// The last steps of a call, and the recovery that ended it.
 #[derive(Deserialize)]
 #[expect(dead_code, reason = "it is only stepped over")]
 pub(crate) struct ClosedCall {
