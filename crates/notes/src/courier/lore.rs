@@ -1,6 +1,7 @@
 //! Handing on a call's lore: each member answers for the next in touch, and the leader for newcomers.
 
-use std::collections::BTreeSet;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_base::{DeviceId, Time, ms};
@@ -25,8 +26,23 @@ const REST: Duration = ms(200);
 pub(super) struct Knowledge {
     prints: BTreeSet<NoteId>,
     rests_until: Time,
-    /// The revision of our lore of which it knows all.
-    is_whole_at: Option<u64>,
+    whole: Option<Whole>,
+}
+
+/// A member knows all of our lore, or is owed the rest with the cancels that bear it.
+struct Whole {
+    revision: u64,
+    /// Since when it had then been in touch.
+    since: Time,
+    bearers: Vec<NoteId>,
+}
+
+impl Whole {
+    fn holds(&self, cx: &Scope, reader: &DeviceId, since: Time) -> bool {
+        let bears = |id: &NoteId| cx.board.get(*id).is_some_and(|it| it.is_for(reader));
+        self.revision == cx.board.lore_revision()
+            && (self.bearers.is_empty() || self.since == since && self.bearers.iter().all(bears))
+    }
 }
 
 impl Courier {
@@ -47,20 +63,20 @@ impl Courier {
     /// Sends a member what it may not know. Says whether it can be relied on to hand that on.
     fn teach(&mut self, cx: &mut Scope, seat: &Seat, since: Time) -> bool {
         let queue = (REPORTS, self.me.0);
-        let (knowledge, lore) = (&mut self.contact(seat).knowledge, cx.board.lore_revision());
-        if knowledge.is_whole_at == Some(lore) {
+        let knowledge = &mut self.contact(seat).knowledge;
+        let unknown = || cx.board.latest_facts(cx.call_id, &knowledge.prints);
+        let on_their_way = LazyCell::new(|| on_their_way(cx, &seat.device, since));
+        let due = || unknown().filter(|it| !on_their_way.contains_key(&it.about));
+        if let Some(whole) = knowledge.whole.as_ref().filter(|it| it.holds(cx, &seat.device, since))
+        {
+            debug_assert!(whole.bearers.is_empty() || due().next().is_none());
             return true;
         }
-        if cx.board.latest_facts(cx.call_id, &knowledge.prints).next().is_none() {
-            knowledge.is_whole_at = Some(lore);
-            return true;
-        }
-        let on_their_way = on_their_way(cx, &seat.device, since);
-        let unknown = cx.board.latest_facts(cx.call_id, &knowledge.prints);
         let batch = BATCHES[usize::from(!knowledge.prints.is_empty())];
-        let facts = unknown.filter(|it| !on_their_way.contains(&it.about)).take(batch);
-        let facts = Vec::from_iter(facts.cloned());
+        let facts = Vec::from_iter(due().take(batch).cloned());
         if facts.is_empty() {
+            let bearers = unknown().map(|it| on_their_way[&it.about]).collect();
+            knowledge.whole = Some(Whole { revision: cx.board.lore_revision(), since, bearers });
             return true;
         }
         let free_at = (cx.now + cx.net.pace(cx.now, Work::Bulk)).max(knowledge.rests_until);
@@ -98,9 +114,9 @@ impl Courier {
     }
 }
 
-/// Those whose ending came while this reader of it was in touch. That bears the fact too.
-fn on_their_way(cx: &Scope, reader: &DeviceId, since: Time) -> BTreeSet<NoteId> {
+/// Those whose ending came while this reader of it was in touch, each with that ending. It bears the fact too.
+fn on_their_way(cx: &Scope, reader: &DeviceId, since: Time) -> BTreeMap<NoteId, NoteId> {
     let ends = cx.board.notes(cx.call_id).filter(|it| it.note.body == Body::End);
     let ends = ends.rev().take_while(|it| since <= it.came_at).filter(|it| it.is_for(reader));
-    ends.filter_map(|it| it.note.ends.first().copied()).collect()
+    ends.filter_map(|it| Some((*it.note.ends.first()?, it.note.id()))).collect()
 }
