@@ -87,6 +87,7 @@ fn members_of_a_frozen_call_follow_only_by_regrouping_whether_or_not_they_have_s
     _ = [&mut ann, &mut bob].map(|process| process.next("regroup_offered"));
     let _press = site.devices[0].run(&["talk"]);
     bob.hears(&["Ann"]);
+    flo.next("view");
     assert_eq!(site.call(5)["members"], serde_json::json!(["Flo"]));
     site.devices[0].ask(&["regroup"]);
     assert!(flo.until("view", seats(2))["members"] == serde_json::json!(["Flo", "Ann"]));

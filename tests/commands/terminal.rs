@@ -236,6 +236,7 @@ fn a_question_that_a_stalled_screen_has_not_shown_takes_no_answer() {
     let cat = Device::new("Cat");
     let _cats = cat.join(&window.devices[0].invite(&[]));
     window.shows("3 in the call");
+    window.anns.view_of(&["Ann", "Bob", "Cat"]);
     window.stall();
     window.devices[0].ask(&["expel", "Cat"]);
     let bobs_vote = |bob: &Device| bob.ask(&["vote"])["polls"][0].get("mine").cloned();
@@ -251,6 +252,7 @@ fn the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit() {
     let cat = Device::new("Cat");
     let _cats = cat.join(&window.devices[0].invite(&[]));
     window.shows("3 in the call");
+    window.anns.view_of(&["Ann", "Bob", "Cat"]);
     let size = Winsize { ws_row: 4, ws_col: 100, ws_xpixel: 0, ws_ypixel: 0 };
     tcsetwinsize(&window.keys, size).unwrap();
     window.devices[0].ask(&["expel", "Cat"]);
@@ -264,6 +266,7 @@ fn a_question_that_waits_in_a_terminals_buffer_takes_no_answer() {
     let cat = Device::new("Cat");
     let _cats = cat.join(&window.devices[0].invite(&[]));
     window.shows("3 in the call");
+    window.anns.view_of(&["Ann", "Bob", "Cat"]);
     window.devices[0].ask(&["expel", "Cat"]);
     window.shows("y1: yes");
     // Nothing reads the screen from here on, so it goes on showing the first question.
@@ -395,6 +398,7 @@ fn an_urgent_press_gets_through_a_sheet_and_no_key_answers_the_vote_behind_it() 
         let cat = Device::new("Cat");
         let _cats = cat.join(&window.devices[0].invite(&[]));
         window.shows("3 in the call");
+        window.anns.view_of(&["Ann", "Bob", "Cat"]);
         window.types("s");
         window.shows("Safety code");
         window.devices[0].ask(&["expel", "Cat"]);
