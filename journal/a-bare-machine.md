@@ -1,5 +1,7 @@
 # The README's commands on a bare machine
 
+Area: testing. Status: decided.
+
 ## The problem
 
 `cargo test` failed on a machine with only Rust and a C compiler, and Cargo then skipped every later test program. With the tools it took an estimated 45 to 60 minutes on four cores.

@@ -1,5 +1,7 @@
 # A bridge comes back, and a move is one device's fact
 
+Area: transport. Status: decided.
+
 Only the last section is in the product. The rest is built, and waits: see [thin-waits.md](thin-waits.md).
 
 Two mends of paths each have a directed test. They are part of [the larger patch](thin.patch), and also stand [by themselves](a-bridge-comes-back.patch). They deal 17 of 30 hard seeds anew, and on 60 they leave control and failures as they were.

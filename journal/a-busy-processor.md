@@ -1,5 +1,7 @@
 # Sixty who all talk, on eight cores
 
+Area: speed. Status: decided.
+
 ## The problem
 
 `checks/outside split_33_27_on_a_channel` broke promise 5 on eight cores, and held on sixteen. The guess was plain waste. That was half of it.

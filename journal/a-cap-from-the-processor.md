@@ -1,5 +1,7 @@
 # A cap that was only the processor
 
+Area: transport. Status: decided.
+
 ## The problem
 
 `checks/networks airtime_no_multicast` restarts the one talker of 30, waits 4 s, and counts packets for 10 s. The limit is 150 a second. It mostly saw 130 to 138, and

@@ -1,5 +1,7 @@
 # The first 200 ms of a cap
 
+Area: transport. Status: decided.
+
 ## The problem
 
 `found/deep_queue_12` caps a talker at 280 kbit/s in mid-sentence, with a queue of a second. The cap is found about 230 ms later, and all that was sent

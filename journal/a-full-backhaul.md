@@ -1,5 +1,7 @@
 # A backhaul that fills, and the rules that did not cure it
 
+Area: transport. Status: not in the product.
+
 Nothing here is in the product. All runs are simulated, on top of [the work on thin links](thin-waits.md). The rules of the first table below are in
 [a patch](a-full-backhaul.patch), each behind a letter in the environment variable `X`, or in [that for downloads](downloads-by-site.patch).
 

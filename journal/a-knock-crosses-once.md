@@ -1,5 +1,7 @@
 # A knock's bytes cross once
 
+Area: transport. Status: decided.
+
 The product has [a narrow form](#the-form-that-landed) of this: only a device that has lost several calls taps. The wider form, which the sections before that describe, waits: see [thin-waits.md](thin-waits.md).
 
 All runs are simulated. Bytes include 28 of headers. "Hard" is 60 seeds of 9 to 12 peers with a cap, a backhaul or a slow radio.

@@ -1,5 +1,7 @@
 # A real peer explains itself
 
+Area: testing. Status: decided.
+
 **The problem.** The lab can print a timeline of any simulated run. A real peer could say only what its screens show, and its log holds names and texts.
 So a fault in the field, such as a join that took ten seconds, left nothing that could be sent to a developer.
 

@@ -1,5 +1,7 @@
 # Checking each signature once
 
+Area: speed. Status: decided.
+
 Two of 4,000 seeds of the search ran out of processor time, and every comparison of two builds plays thousands.
 A profile put a third of the search's time in checks of Ed25519 signatures. All the peers of a simulated run share a thread, and each checked the same ones.
 

@@ -1,5 +1,7 @@
 # What a return costs a radio
 
+Area: transport. Status: decided.
+
 Figures are from `lab sim scenarios/radio/shared_radio.toml --computing 1`. A scratch build printed each datagram's frames, and whether its receiver could be reached.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A site returns as one
 
+Area: transport. Status: decided.
+
 ## The problem
 
 `field/dishes` broke a promise on 13 seeds of 24, and was no faster than 0.3.0. [Two causes](sites.md#what-was-missed) were known. A scratch build then named the frames in every

@@ -1,5 +1,7 @@
 # A slow site is outrun
 
+Area: transport. Status: not in the product.
+
 **Not mended.** Twelve of forty share a radio of about 300 packets a second, and eight of the rest hang up and come back within 5 s. The radio fills, and stays full. About 55% is played, and gaps reach 25 s.
 `found/slow_site_is_outrun` shows it. All figures are simulated, with [the work on thin links](thin-waits.md) applied. [The switches](slow-site.patch) go on top of that, and are named in `X`.
 

@@ -1,5 +1,7 @@
 # Fewer packets from a talker that is short of processor time
 
+Area: speed. Status: decided.
+
 ## The problem
 
 [Single frames](fourth-release-fleet.md#single-frames) take up to 65 ms off the delay of voice, and doubled the fleet's packets. On hosts with too little processor time, that made joins slower and gaps longer.

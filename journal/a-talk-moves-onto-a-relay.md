@@ -1,5 +1,7 @@
 # A talk moves onto a relay
 
+Area: transport. Status: decided.
+
 ## The problem
 
 In `783b1573`, 16 of 300 fresh calls of 13 to 40 peers without thin caps broke a promise: 14 that of time, and 2 that of progress. About 35 failing seeds of all sizes were traced. Most had one of four causes.

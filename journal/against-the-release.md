@@ -1,5 +1,7 @@
 # The radio design against the release
 
+Area: speed. Status: measured.
+
 The design changed to save air on a shared channel. The question here is what that costs on ordinary
 links, with real processes. It costs time. At `73e97ac` it missed five bounds that the release meets.
 At `d22c1d4` the long tails of removals and drops are gone, but it is still slower, and misses three

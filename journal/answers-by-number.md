@@ -1,5 +1,7 @@
 # An answer names its question
 
+Area: transport. Status: decided.
+
 **Problem.** Two marked tests showed one fault. At a hung terminal, `y` answered whichever question was open by then. On the page, a card named a device,
 so all of a newcomer's tries shared it, and it could say "You said no" after a yes. Both screens guessed what the person had seen.
 

@@ -1,5 +1,7 @@
 # What a device costs at rest
 
+Area: speed. Status: measured.
+
 ## The problem
 
 A device on one silent channel took 2.2% of a core and woke 220 times a second. 200 of those were the microphone and the loudspeaker, which ran for nobody.

@@ -1,5 +1,7 @@
 # The baseline
 
+Area: speed. Status: measured.
+
 Commit `c6a225d` is the first on which all five founding scenarios ran with real processes and no
 violation. Later versions are measured against it. It sends audio over a direct mesh, wakes for every
 datagram, and has the leader send each view to every member itself.

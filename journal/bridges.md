@@ -1,5 +1,7 @@
 # Bridges: one search, and a camp's multicast repeated
 
+Area: transport. Status: decided.
+
 ## The problem
 
 In `783b1573` each pair that lost its path searched for a relay of its own, and every copy of a talk then crossed the bridge by itself.

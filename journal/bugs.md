@@ -1,5 +1,7 @@
 # Bugs that the checks found, and why they were missed
 
+Area: testing. Status: measured.
+
 The five founding scenarios passed as soon as they could run, with most of the bugs below
 already in the code. They found none of them. What did was, in order of severity: a critic who read the
 protocol and wrote a failing test for each doubt, the fault search, and scenarios with more churn.

@@ -1,5 +1,7 @@
 # Several frames to a packet, in place of a shared clock
 
+Area: transport. Status: decided.
+
 ## The problem
 
 A radio charges by the packet. A frame of 80 bytes takes 46 µs of a 24 Mbit/s channel with all its headers, and its

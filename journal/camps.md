@@ -1,5 +1,7 @@
 # A call in two camps, and pairs that lose each other
 
+Area: transport. Status: decided.
+
 ## The problem
 
 `two_camps` broke promises on every seed: 74% played, and a p99 of 21 s. The guess was that votes and heartbeats swamped

@@ -1,5 +1,7 @@
 # Who carries a view across a thin link
 
+Area: transport. Status: decided.
+
 ## The problem
 
 In `field/backhaul_storm` six of sixteen restart, and the vote needs nine of the ten who are left. The proposal crosses a link of 500 kbit/s once, shard by shard, through the seven outside. Three of those are

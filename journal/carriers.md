@@ -1,5 +1,7 @@
 # A carrier is one more address
 
+Area: networks. Status: decided.
+
 ## The problem
 
 Two sites behind NATs that cannot be punched, as with two satellite dishes, each opened the channel and stayed in a call of their own. Both showed "On the air".

@@ -1,5 +1,7 @@
 # Tests and checks that were made more lenient
 
+Area: testing. Status: measured.
+
 A test that is changed after it fails may have been wrong, or may have been right. This is a review
 of such changes by a model that wrote none of the code or tests. It read the diffs and the source at
 `865bb38`, and ran none of them. The yardsticks are the [five promises](../README.md#what-it-promises)

@@ -1,5 +1,7 @@
 # Channels and former members in the lab
 
+Area: testing. Status: decided.
+
 ## The problem
 
 Two things flattered every figure. `on_air_ms` leaves out time without a majority, which is where teams

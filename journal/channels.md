@@ -1,5 +1,7 @@
 # How a standing channel gets its one call
 
+Area: organisation. Status: decided.
+
 ## The problem
 
 People want to type `muster join MED-1` and be with whoever else did. There is no server to say which

@@ -1,5 +1,7 @@
 # Charging for computing in the simulator
 
+Area: testing. Status: decided.
+
 ## The problem
 
 `busy_call` had a p99 of 343 ms in the simulator, and 430 to 872 with real processes. A join costs about 20 ms of processor time, and the simulator gave it away.

@@ -1,5 +1,7 @@
 # Checks that failed by chance
 
+Area: testing. Status: measured.
+
 A run of CI failed in a browser test that had passed many times. Three other checks had each failed once. The tester, a model, made each fail on purpose before changing anything.
 Two were faults of the product. The machine was a shared one of 32 cores, at a load of 30 to 170.
 

@@ -1,5 +1,7 @@
 # Checks that could hide a fault
 
+Area: testing. Status: measured.
+
 ## The problem
 
 A reader of the checks of 0.7.0 named five that could pass a real fault, and tried the first: a record that was doctored to hold a crash printed BROKEN, and CI's lane exited with 0.

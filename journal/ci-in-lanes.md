@@ -1,5 +1,7 @@
 # CI in lanes
 
+Area: testing. Status: decided.
+
 ## The problem
 
 CI took 32 minutes on 32 cores, which were mostly idle: each check in real time had the machine to itself, one after another.

@@ -1,5 +1,7 @@
 # Closing a call that can never vote again
 
+Area: membership. Status: decided.
+
 ## The problem
 
 After a blackout nobody is sure, so the first release had a second kind of quorum: every member, with

@@ -1,5 +1,7 @@
 # What a wake costs
 
+Area: speed. Status: decided.
+
 **The goals for a frame, a listener and an idle device are all missed.** A mix like the fleet's got a quarter cheaper. Calls of four and a listener to one talker gained nothing that shows above the noise. Simulated runs are as they were.
 All figures are from virtual machines with AMD EPYC cores and no hardware counters, whose speed varies by a third within minutes. [The manual](../docs/reference/performance.md) has the last ones.
 

@@ -1,5 +1,7 @@
 # Why a full channel stayed full
 
+Area: transport. Status: decided.
+
 ## The problem
 
 Once every part had been made cheap on its own, `camp`, `radio_storm` and `shared_radio` were calm at 40 to 50%

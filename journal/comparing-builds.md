@@ -1,5 +1,7 @@
 # Comparing two builds
 
+Area: testing. Status: decided.
+
 ## The problem
 
 One more packet changes every later loss in a simulated run, so any change of timing deals new luck to every seed. Changes were judged by

@@ -1,5 +1,7 @@
 # Control messages: our own transport, with parity
 
+Area: transport. Status: decided.
+
 ## The problem
 
 A view is in use only when *every* member has its proposal and its certificate. A proposal of 9 KB to

@@ -1,5 +1,7 @@
 # One congestion controller for the device
 
+Area: transport. Status: decided.
+
 ## The problem
 
 Each call estimated the uplink alone, from its all-to-all heartbeats and each link's resting delay. Once links

@@ -1,5 +1,7 @@
 # Who sends an entrant what it lacks
 
+Area: membership. Status: decided.
+
 Figures are in ms, from `lab sim`. A cell is the median of the runs' p99, and its range. Causes were read from a scratch build that printed every message.
 
 ## The proposer as guide

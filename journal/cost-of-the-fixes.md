@@ -1,5 +1,7 @@
 # What the fixes have cost
 
+Area: speed. Status: measured.
+
 The second release, `8284b24`, against `82d97c1e`. [Performance](../docs/reference/performance.md) has the methods. Cells are the median and range.
 In short: no radio seed breaks a promise now, where three did, but joins are slower, a busy Wi-Fi is fuller, and a frame costs more CPU in a large call.
 

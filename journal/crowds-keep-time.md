@@ -1,5 +1,7 @@
 # Crowds: keeping time
 
+Area: transport. Status: decided.
+
 ## The problem
 
 With [512 seats](crowds.md), all three scenarios missed their bounds, `eight_camps` broke promise 5 on three seeds of four, and real processes played two thirds of their frames.

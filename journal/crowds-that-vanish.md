@@ -1,5 +1,7 @@
 # A crowd that vanishes
 
+Area: membership. Status: decided.
+
 ## The problem
 
 Eight join a call of three, and all die as the first reports its view. With real processes on links of 30 ms, 22 calls of 24 froze. The list went

@@ -1,5 +1,7 @@
 # Crowds: 512 seats
 
+Area: membership. Status: decided.
+
 ## The problem
 
 With only the limit raised, a proposal for 512 was 22 MB of packets, and a bulletin that grew too long was dropped in silence. Smaller calls were not to pay for the mend.

@@ -1,5 +1,7 @@
 # Damage to saved files
 
+Area: storage. Status: decided.
+
 ## The problem
 
 One flipped byte in `calls/notices` dropped a revocation, with no word and exit 0. The file was built so

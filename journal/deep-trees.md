@@ -1,5 +1,7 @@
 # Trees as deep as the uplinks need
 
+Area: transport. Status: decided.
+
 The trees are in the product, in [a form](#the-form-that-landed) that needs no shorter headers. Those wait: see [thin-waits.md](thin-waits.md).
 
 ## The problem

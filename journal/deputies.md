@@ -1,5 +1,7 @@
 # Deputies change the plan in the field
 
+Area: organisation. Status: decided.
+
 ## The problem
 
 A tester (a model) ran a flood on 0.7.0 as its communications leader. A new division needed the office's key, and five secret cards carried to five devices.

@@ -1,5 +1,7 @@
 # What is on disk
 
+Area: storage. Status: decided.
+
 ## The problem
 
 A member saves its vote before sending it, and a view before talking under it. Both syncs lie on a

@@ -1,5 +1,7 @@
 # Downloads behind a thin backhaul
 
+Area: transport. Status: not in the product.
+
 This is built, and is not in the product: see [thin-waits.md](thin-waits.md).
 
 All runs are simulated. Three small rules are in. One download for each site was built, and is kept as [a patch](downloads-by-site.patch).

@@ -1,5 +1,7 @@
 # Earlier figures
 
+Area: speed. Status: measured.
+
 These runs stood in the manual until it was cut to size. Unless a section names another commit, they were
 made before the radio design (one hub, multicast, bundles, one congestion controller), on the way to the release
 `09203b5`. They are kept as they were written, so "today" and "still" mean then. Unless they say otherwise, they come from

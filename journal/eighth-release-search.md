@@ -1,5 +1,7 @@
 # The search of 0.8.0
 
+Area: testing. Status: measured.
+
 Fresh seeds, by first violation, on the commit that [took back the rule for texts](who-had-a-seat.md#why-it-was-taken-back).
 
 | Seeds from | Peers | Played | `time` | `progress` | Unchecked | Safety |

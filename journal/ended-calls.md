@@ -1,5 +1,7 @@
 # What a device keeps of a call that has ended
 
+Area: storage. Status: decided.
+
 ## The problem
 
 The fault search found three forks in 91,092 seeds at `fb5c5c1`. They had been filed together under

@@ -1,5 +1,7 @@
 # Enrolment and revocation
 
+Area: organisation. Status: decided.
+
 The problem: give 6,000 people verified names from a spreadsheet, with nothing sent back, and get a
 lost tablet out of every call, with no server and no minority deciding anything. None of it may make a
 join slower.

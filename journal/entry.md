@@ -1,5 +1,7 @@
 # Coming in: knocks, downloads and crowds
 
+Area: membership. Status: decided.
+
 All figures are single runs of `muster lab sim`, with each file's own seed. Liveness, pacing and media
 were being redesigned at the same time, so a difference between two rows is not always this work's alone.
 

@@ -1,5 +1,7 @@
 # What a death, a split and a blackout cost
 
+Area: membership. Status: decided.
+
 ## The problem
 
 The [hub](liveness.md) made silence cheap, but trouble was slower than in the release, and on a radio a leader's

@@ -1,5 +1,7 @@
 # Finding each other
 
+Area: networks. Status: decided.
+
 Until now a ticket's four addresses were the only way in, and every test ran on loopback or one flat
 subnet. The real networks are a LAN that hands out new addresses each morning, a mesh that drops
 multicast, and satellite or cellular links behind NAT. Figures here are from `checks/networks`, on a

@@ -1,5 +1,7 @@
 # Finishing orders and the board
 
+Area: messages. Status: decided.
+
 [Orders](orders.md) and [the board](the-board.md) were built with four things left over. A tester (a model) then used both pages by hand.
 
 ## The count among 6,000

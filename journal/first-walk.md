@@ -1,5 +1,7 @@
 # Walking through a deployment as a new user
 
+Area: testing. Status: measured.
+
 The field guide was followed from seven empty homes, in network namespaces on a bridge with multicast
 DNS: enrol, go up, open a channel, ring, revoke, split 2/2, regroup, heal, read the log, lose power. The
 page was looked at in the same states. All the tests passed beforehand. They read JSON events, and look

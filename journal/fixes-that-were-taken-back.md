@@ -1,5 +1,7 @@
 # Fixes that were taken back, and restored
 
+Area: testing. Status: decided.
+
 Three testers (models) ran real processes of 0.6.0, and reported 40 finds. With the fixes, at `d96af511`, 7 of 2,342 tests failed, and there was no time to trace them.
 `f88c48c3` took back the changes of the protocol. That was itself red, since it kept three tests and a helper of a fix that it dropped. All of it has since been restored, and each failure traced.
 

@@ -1,5 +1,7 @@
 # Merging four redesigns at once
 
+Area: testing. Status: decided.
+
 [Voting ahead](voting-ahead.md), [the new bridges](a-talk-moves-onto-a-relay.md), [one lookout](one-lookout.md) and [straits](straits.md) were built side by side from `9a6fb81d`.
 Each failed a few simulated tests by itself, and each change of timing fails others.
 

@@ -1,5 +1,7 @@
 # The fleet, after the redesigns
 
+Area: speed. Status: measured.
+
 ## What one machine showed
 
 `scenarios/hosts/fleet_2000.toml`, seed 7301, on an otherwise idle virtual machine of 32 cores, in turn with the last release. Its cores waited for their physical host for 640 to 3,900 s in each run.

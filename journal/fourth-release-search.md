@@ -1,5 +1,7 @@
 # The fault search after the redesigns
 
+Area: testing. Status: measured.
+
 `muster lab search --from 20000000000 --seeds 26000 --max-peers 12`, at `e6f2e469`, played 19,158 seeds. These draw sites, deep queues, token buckets, copied homes,
 alerts and texts, so the rates cannot be set beside [the last release's](third-release-search.md). [On the same seeds](comparing-builds.md#a-refusal-passed-for-a-crash), the two fail as often.
 Larger calls were not searched, and neither were the few mends since.

@@ -1,5 +1,7 @@
 # Gaps on links that have room
 
+Area: transport. Status: decided.
+
 Fresh seeds of `muster lab search`, leaving out those with a radio or a cap. The checker holds bridged pairs to `time` in every row.
 Each row has other seeds, and the source changed between them in more than these fixes, so the counts show only a trend.
 

@@ -1,5 +1,7 @@
 # Gaps after the new media path
 
+Area: transport. Status: decided.
+
 The fault search failed about 4% of its seeds on promise 5, and two lab tests were red. Each failing seed
 was replayed as a table, in steps of 200 ms, of what one pair sealed, sent and played, how late, and by which
 route. About 35 small seeds were read that way.

@@ -1,5 +1,7 @@
 # A gateway that keys a radio
 
+Area: equipment. Status: decided.
+
 ## The problem
 
 A gateway was a pair of pipes, with no key, squelch or time-out. Two of them that heard each other's radios kept a message of 2 s going for all the 30 s that were watched,

@@ -1,5 +1,7 @@
 # A crowd that is half on one radio
 
+Area: transport. Status: decided.
+
 ## The problem
 
 In `found/too_many_half_on_one_radio`, 37 talk, and 18 of them share a Wi-Fi. It filled and never cleared: 98% of the air, and 52% played. Nobody is held, because

@@ -1,5 +1,7 @@
 # Half the manual
 
+Area: testing. Status: decided.
+
 ## The problem
 
 The README and `docs/` had 51,000 words by `wc -w`, or 46,400 without the bars of tables. Known issues in private words filled most of the README.

@@ -1,5 +1,7 @@
 # A phone as a handset
 
+Area: equipment. Status: decided.
+
 ## The problem
 
 Volunteers own phones, and no app could be tested on one. A browser is the only thing that all have. Away from loopback it gives no microphone

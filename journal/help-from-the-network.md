@@ -1,5 +1,7 @@
 # What the network can do for a thin link
 
+Area: networks. Status: decided.
+
 ## The problem
 
 On a thin link voice waits behind control, and a device loses words while it finds its cap. Twenty rules for senders had gained nothing on fresh seeds.

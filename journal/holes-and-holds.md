@@ -1,5 +1,7 @@
 # Holes that a person hears, and talkers who were held for nothing
 
+Area: transport. Status: decided.
+
 The count of holes, and the mend of a hold after a split, are in the product. The last section's rules are built, and wait: see [thin-waits.md](thin-waits.md).
 
 ## Counting holes

@@ -1,5 +1,7 @@
 # No input may abort a peer
 
+Area: secrecy. Status: decided.
+
 ## The problem
 
 The program aborts on a panic, and takes all its calls with it. The mangling tests drove `Membership` alone,

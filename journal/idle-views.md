@@ -1,5 +1,7 @@
 # Views that change nothing
 
+Area: membership. Status: decided.
+
 ## The problem
 
 A revoked tablet restarted in a call of two, which cannot expel it. The other member then committed 200 views a second, all with the same list, until the log had turned over.

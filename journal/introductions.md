@@ -1,5 +1,7 @@
 # Introductions
 
+Area: networks. Status: decided.
+
 The field guide told everybody to take along the address of one device that stays on. On a mesh that
 drops multicast, that helped only the people of that device's own channel: it cannot open a knock at
 another channel's gate, so it stayed silent, and teammates ten metres apart never met.

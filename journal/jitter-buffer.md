@@ -1,5 +1,7 @@
 # The jitter buffer
 
+Area: voice. Status: decided.
+
 ## Problem
 
 Frames come late, out of order, twice as far when a forwarder carries them, or not at all, and the

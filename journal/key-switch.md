@@ -1,5 +1,7 @@
 # Switching keys without pausing audio
 
+Area: secrecy. Status: decided.
+
 ## The problem
 
 A busy call makes about ten views a second, each with its own key, and about five of its listed

@@ -1,5 +1,7 @@
 # A key tree, group Diffie-Hellman, or a key wrapped for each member
 
+Area: secrecy. Status: decided.
+
 ## The problem
 
 Each view needs a key that its members have and nobody else does. A busy call of 60 makes about ten

@@ -1,5 +1,7 @@
 # Faults on real processes, without root
 
+Area: testing. Status: decided.
+
 The lab must delay, cut, kill and black out real processes without `tc`, namespaces or a device
 mapper, for thousands of peers and on several machines, and must not itself be what is measured.
 Only the chosen designs were built; the others were set aside on the arguments given.

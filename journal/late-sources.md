@@ -1,5 +1,7 @@
 # A source that runs late counts as holding sound back
 
+Area: voice. Status: decided.
+
 ## The problem
 
 A tester (a model) starved the source of `--mic -` until it was 2.4 s behind. A newcomer then heard 1.4 to 1.7 s from before it had started, in 3 of 3 runs.

@@ -1,5 +1,7 @@
 # How the leader is picked and replaced
 
+Area: membership. Status: decided.
+
 ## The problem
 
 Single-decree Paxos is safe with any number of proposers, so the leader is only a matter of time. It

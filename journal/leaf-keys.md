@@ -1,5 +1,7 @@
 # Renewing leaf keys
 
+Area: secrecy. Status: decided.
+
 Only the leader committed, so a follower kept its leaf key for as long as its seat. A removed member's
 last epoch and one stayer's leaf key, taken 200 changes later, gave back all 201 erased secrets.
 

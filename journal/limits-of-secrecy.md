@@ -1,5 +1,7 @@
 # Which limits of secrecy break a promise
 
+Area: secrecy. Status: decided.
+
 A developer (a model) held each limit of the [threat model](../docs/design/security.md) and the manual against the promises. The verdicts are from reading, unless a test is named.
 
 ## They did, and are mended

@@ -1,5 +1,7 @@
 # Stated limits, and why each stays
 
+Area: secrecy. Status: decided.
+
 Each was read for whether it loses data that was confirmed as saved, or breaks a promise. These do neither, or no design can mend them. None was played anew.
 
 | Limit | Why it stays |

@@ -1,5 +1,7 @@
 # Ed25519 votes in a large call
 
+Area: membership. Status: decided.
+
 ## The problem
 
 BLS was 27% of the processor time of a real `busy_call`. A member signs in 0.3 ms and checks a certificate in 1.6. Whoever counts spends 3 ms more after the last vote.

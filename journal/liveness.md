@@ -1,5 +1,7 @@
 # Liveness: a hub, or observers
 
+Area: membership. Status: decided.
+
 ## The problem
 
 Every member sent heartbeats to every other. A silent call of 60 sent 10,000 packets a second, over twice what a Wi-Fi

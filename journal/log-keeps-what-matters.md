@@ -1,5 +1,7 @@
 # What outlasts the log's files
 
+Area: log. Status: decided.
+
 ## The problem
 
 The log kept its newest 16 files, whatever was in them. A fault that made 200 views a second in one channel

@@ -1,5 +1,7 @@
 # The log holds facts, each once
 
+Area: log. Status: decided.
+
 ## The problem
 
 Over thirty files of [bugs/](bugs) are about the log and the ICS 309. Views were already logged as what was signed, and had few of them. Texts and alerts were logged as rows, and had most.

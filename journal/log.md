@@ -1,5 +1,7 @@
 # What the log stores
 
+Area: log. Status: decided.
+
 ## The problem
 
 A communications lead needs to know afterwards who was on a channel, and an inquiry needs to be able

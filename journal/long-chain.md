@@ -1,5 +1,7 @@
 # Proof instead of trust, for those far behind
 
+Area: membership. Status: decided.
+
 ## The problem
 
 A peer that could verify no chain on offer believed a member of its own view after 0.6 s. With nothing but

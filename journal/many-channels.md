@@ -1,5 +1,7 @@
 # A device on many channels
 
+Area: organisation. Status: decided.
+
 ## The problem
 
 `field/dispatcher` puts one device on sixteen channels, and throttles it to 700 kbit/s behind a queue of 1.5 s. It founded them all, so it led them all. Each channel

@@ -1,5 +1,7 @@
 # How frames travel
 
+Area: transport. Status: decided.
+
 ## The problem
 
 In a mesh of 60, a speaker sends 2,950 packets a second, about 3.8 Mbit/s. That is more than a field

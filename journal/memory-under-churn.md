@@ -1,5 +1,7 @@
 # Memory and work under churn
 
+Area: speed. Status: decided.
+
 ## The problem
 
 Six real processes stayed in a call while five others came and went, at about 300 views and a text a second. A stayer grew by 1 MB a minute, and its CPU for each view rose from 9 to 59 ms in 25 minutes.
@@ -129,7 +131,7 @@ One soak, stopped after 20 minutes and so not audited. Its build had frame point
 
 We had taken the sorting of the lore for the courier's main cost, since the compiler had folded its parts into one. Without LTO, `on_their_way` stands out, with 9.6%.
 By reading: a member who got a cancel as a note is never told that fact, so it never counts as knowing all. At each wake its neighbour in the ring then goes through all the lore, and all the notes.
-[memory-under-churn.patch](memory-under-churn.patch) remembers that outcome, and which cancels it rests on. **It compiles, and has not been run.**
+The courier now remembers that outcome, and which cancels it rests on. A development build checks that against the whole walk.
 A new note still walks the board, in `make_room` (1.3%) and `put_in_order`.
 
 ## The survey

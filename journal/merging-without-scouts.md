@@ -1,5 +1,7 @@
 # A merge with no scouts: not built, and what it needs
 
+Area: merging. Status: not in the product.
+
 [The book](the-book.md) has one more step: a member reads a relative's view with no seat there, `Branch::objection` says which side goes, and the merge is ordinary joins.
 
 ## Why it was left

@@ -1,5 +1,7 @@
 # A call has branches, and a merge is a view
 
+Area: merging. Status: decided.
+
 ## The problem
 
 A person is in one call, but the code had only a list of memberships, each with a part that named the others. Any of them could be shown, so a ticket for a relative made a second call, which was drawn in afterwards.

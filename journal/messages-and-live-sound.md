@@ -1,5 +1,7 @@
 # The source says whether it is a message
 
+Area: voice. Status: decided.
+
 ## The problem
 
 `--mic -` took both live sound and whole messages, and they want opposite things. A live source's backlog is old, must be kept from newcomers, and

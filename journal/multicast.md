@@ -1,5 +1,7 @@
 # Multicast: who hears it, and how a speaker knows
 
+Area: transport. Status: decided.
+
 ## The problem
 
 On the lab's shared channel a packet costs 200 µs before its first bit. One talker in a call of 60 sent

@@ -1,5 +1,7 @@
 # Paths that drop long packets
 
+Area: transport. Status: decided.
+
 ## The problem
 
 Behind a router that silently dropped packets over 1,000 bytes, a joiner was seated and deaf. Its knock

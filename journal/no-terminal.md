@@ -1,5 +1,7 @@
 # Cards, shifts and pedals on the page
 
+Area: screens. Status: decided.
+
 A card could be given only in a terminal, and talk needed a window with the focus.
 
 | Decision | Chosen | Against | Why |

@@ -1,5 +1,7 @@
 # Notes along a chain
 
+Area: messages. Status: decided.
+
 ## The problem
 
 Six real processes stood in a line, and each end raised an alert. One took 12.1 s, and one had not arrived after 60 s, though the next neighbour held it.

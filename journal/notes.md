@@ -1,5 +1,7 @@
 # One signed, acknowledged message
 
+Area: messages. Status: decided.
+
 ## The problem
 
 An urgent press in a dead spot of 5 s reached nobody, ever, and an address had to be spoken. What is said while somebody has no seat must

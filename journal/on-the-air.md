@@ -1,5 +1,7 @@
 # Every timed run of the changing calls
 
+Area: speed. Status: measured.
+
 [The figures](earlier-figures.md#time-to-be-on-the-air) are medians and ranges of these lines,
 which `bench/on_air.py` printed and whose help explains them. The names of missed bounds are left
 off. No run was repeated or left out.

@@ -1,5 +1,7 @@
 # One answer to "who hears me, and who is missing?"
 
+Area: screens. Status: decided.
+
 ## The problem
 
 Four stories were played with real peers and the page's socket, on 0.7.0.

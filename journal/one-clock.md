@@ -1,5 +1,7 @@
 # One id, and one clock
 
+Area: membership. Status: decided.
+
 ## One id
 
 A call's id changed at each closing and regroup, so whatever belonged to the call had to follow `moved`. Every branch's id now ends in the same bytes, the call's *origin*.

@@ -1,5 +1,7 @@
 # One download, at once, from the leader
 
+Area: membership. Status: decided.
+
 Times are in ms, from `lab sim` unless they are said to be real. The causes were read from a scratch build that printed every datagram with its frames.
 The machine was full, so the steps below are single runs on the seeds that were traced. Only the last table is of seeds that nothing was tuned to.
 

@@ -1,5 +1,7 @@
 # One late member is no queue
 
+Area: speed. Status: decided.
+
 ## The problem
 
 In about half of the real runs of `busy_call` the leader [stopped voting ahead](the-slowest-joins.md#real-processes), on links with no queue. A sign of a queue is remembered for a minute, and a run did not record which sign it had been.

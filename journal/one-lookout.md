@@ -1,5 +1,7 @@
 # One lookout, and one way to show a trail
 
+Area: merging. Status: decided.
+
 ## The problem
 
 A peer had three lookouts in each branch that it held or tried: the seeker's, the channel's and the finder's. Each kept to a budget of its own, so the peer kept to none.

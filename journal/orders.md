@@ -1,5 +1,7 @@
 # Orders to everybody
 
+Area: messages. Status: decided.
+
 ## The problem
 
 Nobody could tell 6,000 people to evacuate. A channel holds 512, a card has 16 channels, and an alert had no words. [The board](the-board.md) came of the same study.

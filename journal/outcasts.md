@@ -1,5 +1,7 @@
 # Keeping the expelled and the revoked out of a channel
 
+Area: secrecy. Status: decided.
+
 ## A microphone that followed
 
 A member without a quorum moved by itself to any call of its channel that had one. A call of one has a

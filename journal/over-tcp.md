@@ -1,5 +1,7 @@
 # Where UDP is blocked
 
+Area: networks. Status: decided.
+
 ## The problem
 
 Hotels, hospitals and county networks block UDP. A shelter there was cut off, and `doctor` could only say so.

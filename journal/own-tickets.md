@@ -1,5 +1,7 @@
 # A view says how each member has come
 
+Area: secrecy. Status: decided.
+
 This is the third and the fourth step of [the book](the-book.md), built as one. It keeps their aims and not their design: nobody draws a ticket of their own.
 
 ## The problem

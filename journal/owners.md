@@ -1,5 +1,7 @@
 # Owners and strangers
 
+Area: membership. Status: decided.
+
 ## The problem
 
 Two wrong answers were known, each with a marked test. A home that was copied from a running member forked an evenly split call. And a spare tablet on

@@ -1,5 +1,7 @@
 # The page and the terminal
 
+Area: screens. Status: decided.
+
 ## The problem
 
 A responder must know at a glance who can hear them, on a tablet or in a bare terminal. The same

@@ -1,5 +1,7 @@
 # A portable host beside Linux's own
 
+Area: networks. Status: decided.
+
 ## The problem
 
 Responders have laptops and tablets, and Muster called Linux directly for its sockets, sleep, files, clock, sound and commands. One portable host would be the least code. So each of Linux's own parts had to show that it pays.

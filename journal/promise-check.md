@@ -1,5 +1,7 @@
 # The promises, checked from outside
 
+Area: testing. Status: measured.
+
 The lab and the protocol grew up together, so they may share a blind spot. `checks/outside` was
 begun by models that had read neither: only the five promises, the required features, the README,
 `docs/` and `muster --help`. It drives real processes with `--json`, records what

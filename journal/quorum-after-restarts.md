@@ -1,5 +1,7 @@
 # Who is a quorum, when voters may have forgotten
 
+Area: membership. Status: decided.
+
 ## The problem
 
 Paxos is safe because two majorities share a voter, and that voter remembers what it said. A field

@@ -1,5 +1,7 @@
 # The lab's radios, and what the first design does on them
 
+Area: transport. Status: measured.
+
 The first design sends everything by unicast, and every member checks on every other. It was only
 ever measured on links that each peer has to itself. This page records it on shared radios and on the
 hard scenarios, before any work on either, so that later figures have something to be set against.

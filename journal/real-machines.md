@@ -1,5 +1,7 @@
 # Real machines, and the fleet
 
+Area: speed. Status: measured.
+
 All hosts here were virtual machines (AMD EPYC, Linux) joined by tunnels, with 1,500-byte packets. A
 tunnel runs on its host's own cores and carried about 125,000 packets a second each way at most. The
 machines shared physical hosts, which at times took a third of their CPU away.

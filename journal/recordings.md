@@ -1,5 +1,7 @@
 # A file for each transmission, and the form made of several logs
 
+Area: log. Status: decided.
+
 ## The problem
 
 A recorder mixed all its channels into one WAV, with no names or times, at 346 MB an hour whether or not anybody spoke. A full disk ended it for good.

@@ -1,5 +1,7 @@
 # The reds of paths, and what each was
 
+Area: transport. Status: decided.
+
 Three of these rules are in the product: the limit that goes with the weather, the carrier's cap, and sliced multicast. The rest are in [the patch](thin.patch), and the product still has the older faults that they mend.
 
 [The work on thin links](thin-waits.md) dealt every simulated run anew, and seven of the tests that went red were about paths and audio. All figures are simulated.

@@ -1,5 +1,7 @@
 # A review against hostile former members
 
+Area: secrecy. Status: measured.
+
 The fault search plays crashes, splits and bad disks, but every peer in it is honest. So the work since
 `fb5c5c1` was read by a model that wrote none of it, with one question: what can somebody do who keeps
 every secret that they held, and sends anything? It read the doors, relatives, vouchers, keys, channels,

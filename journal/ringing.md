@@ -1,5 +1,7 @@
 # Ringing one person, with no directory
 
+Area: organisation. Status: decided.
+
 This was written afterwards, from the code, its commits, its tests and `bench/ringing.py`. What was tried
 before the first commit (`16356ad`) is not on record, so no rejected design is claimed here.
 

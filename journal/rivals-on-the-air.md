@@ -1,5 +1,7 @@
 # The rivals on one channel
 
+Area: speed. Status: measured.
+
 The earlier comparison counted CPU with everybody talking, on a network where packets are free. On a
 radio the question is how many people fit. [Performance](../bench/RESULTS.md#the-largest-call-on-one-wi-fi)
 has the method and the table, and [the second release's figures](second-release-figures.md#the-largest-call-on-one-radio) the one of that time.

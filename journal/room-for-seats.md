@@ -1,5 +1,7 @@
 # Room for 1,024 seats
 
+Area: membership. Status: decided.
+
 ## The problem
 
 A set of seats was a `u128` and a seat's index a byte, in votes, bulletins, multicast and key ids. Calls of several hundred

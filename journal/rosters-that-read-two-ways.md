@@ -1,5 +1,7 @@
 # Rosters that read two ways
 
+Area: organisation. Status: decided.
+
 ## The problem
 
 A row with its callsign and channel swapped got a card for a channel where nobody talks. Four rules about shapes had each been added for one

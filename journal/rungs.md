@@ -1,5 +1,7 @@
 # Stepping speech down
 
+Area: transport. Status: decided.
+
 ## The problem
 
 Every frame had 80 bytes. Where that did not fit, speech had holes or its speaker was held back. Among twelve on uplinks of 200 kbit/s, one of four talkers was not heard for 29 s.

@@ -1,5 +1,7 @@
 # What the fault search found in keys and leaders
 
+Area: testing. Status: measured.
+
 This covers failures inside one call: a key that was late or used too long, a ballot that stalled, a
 member that was slow to catch up. Any change shifts a seed's run, so a seed that stops failing proves
 little. The causes have named tests, and those for the product's bugs in the second and third rounds

@@ -1,5 +1,7 @@
 # The fault search, on the design for radios
 
+Area: testing. Status: measured.
+
 The search now draws radios, channels, side calls and former members who multicast. It ran on 16 machines of 8
 cores. Seeds shift with almost every commit, so each is given with the commit at which it fails.
 

@@ -1,5 +1,7 @@
 # What the search found in regrouping, merging and returning
 
+Area: testing. Status: measured.
+
 The scenarios and the traps all passed, yet about one seed in a thousand of `muster lab search` failed.
 This entry covers the failures of `progress`, and the gaps between related calls. Earlier finds are in
 [bugs](bugs.md#what-the-search-found-later) and [ended calls](ended-calls.md).

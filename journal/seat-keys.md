@@ -1,5 +1,7 @@
 # Seat keys, and how their signatures add up
 
+Area: membership. Status: decided.
+
 ## The problem
 
 A vote was signed with the device key, which is on disk, and its standing was the signer's own word. So the

@@ -1,5 +1,7 @@
 # The second release's figures
 
+Area: speed. Status: measured.
+
 These stood in the manual of `8284b24`, and were measured at several commits on the way to it. They are kept as they were
 written: "the release" is the first, `09203b5`, and "today" means then. [Performance](../docs/reference/performance.md) has the latest.
 

@@ -1,5 +1,7 @@
 # A second try to fork a call, or to hear it without a seat
 
+Area: secrecy. Status: measured.
+
 A model that wrote none of the code read the vote, the closing, believing, merging, the multicast group,
 media's keys, leaf renewal and the gate on sound, at `8b221b4`, and the new media at `34ba435`. It is a model's
 review of about half an hour, and no audit. Side calls and introductions came later.

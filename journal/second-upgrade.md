@@ -1,5 +1,7 @@
 # Opening what 0.2.0 and 0.3.0 saved
 
+Area: storage. Status: decided.
+
 ## The problem
 
 Records and logs held the live types, and hashes cover their encoding. So as long as 0.3.0's files were read by the live code,

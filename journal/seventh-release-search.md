@@ -1,5 +1,7 @@
 # The search of 0.7.0
 
+Area: testing. Status: measured.
+
 ## After the last fix
 
 Fresh seeds on `6f284a47`, whose product is the release's, by first violation.

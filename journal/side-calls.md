@@ -1,5 +1,7 @@
 # Side calls, and the fresh press
 
+Area: secrecy. Status: replaced by [a refusal](bugs/minority-admits.md).
+
 Side calls have since been deleted, because [they let a minority take people in](bugs/minority-admits.md).
 
 ## The problem

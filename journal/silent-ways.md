@@ -1,5 +1,7 @@
 # A way that goes silent
 
+Area: transport. Status: decided.
+
 ## The problem
 
 With real processes in namespaces, 0.7.0 stayed off the air until it was restarted when a phone or a VPN took the default route. After a router's restart

@@ -1,5 +1,7 @@
 # The simulator and the fault search
 
+Area: testing. Status: decided.
+
 A distributed protocol fails on schedules that nobody thought of, and real processes play one
 schedule in real time and never the same one twice. The simulator exists to play thousands, and to
 replay the one that fails.

@@ -1,5 +1,7 @@
 # Sites that last
 
+Area: transport. Status: decided.
+
 ## The problem
 
 A camp's label was learnt from multicast, and lost at each restart, move or silence. Everything then crossed the backhaul once for each member, just when

@@ -1,5 +1,7 @@
 # Two slow commands
 
+Area: speed. Status: decided.
+
 ## The problem
 
 Each command was timed on a large input. `muster log` took 6.7 s for 3,213 rows and 0.3 s for 675, so it was quadratic. Enrolling one more among 60,000 took

@@ -1,5 +1,7 @@
 # The code against its sources
 
+Area: membership. Status: measured.
+
 A model that wrote none of the code read it beside the passages named here. It read those passages, not the
 whole documents. The RFCs were read in their working groups' own source files, and not as published.
 

@@ -1,5 +1,7 @@
 # Keys that a speaker draws and hands over
 
+Area: secrecy. Status: decided.
+
 ## The problem
 
 The first release served a lagging listener under the old view's key, for up to a second, and let a

@@ -1,5 +1,7 @@
 # How a change reaches sixty members
 
+Area: transport. Status: decided.
+
 ## The problem
 
 A view went to each member as two reliable messages. With parity, copies and acknowledgements, one

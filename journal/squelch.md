@@ -1,5 +1,7 @@
 # A gateway sends only while there is sound
 
+Area: equipment. Status: decided.
+
 ## The problem
 
 A sound card never stops, so a gateway sent 50 frames a second for ever. The log had it speaking for 30 s where its radio spoke for 4.

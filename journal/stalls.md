@@ -1,5 +1,7 @@
 # The search's stalls and gaps
 
+Area: testing. Status: measured.
+
 One seed in thirteen broke `time` or `progress` ([the last search](search-on-the-radio.md)). This is the work on
 small calls, where most real calls are.
 

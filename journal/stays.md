@@ -1,5 +1,7 @@
 # A hang-up names a stay
 
+Area: membership. Status: decided.
+
 This is the second of the six steps of [the book](the-book.md). It waited a while as a patch, for [three red tests](#the-three-red-tests).
 
 ## The problem

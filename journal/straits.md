@@ -1,5 +1,7 @@
 # A window for control on thin links
 
+Area: transport. Status: decided.
+
 ## The problem
 
 Of 5,919 fresh seeds of up to 12 peers, 129 broke promise 5 at `9a6fb81d`, and 79 of those had a cap or a backhaul with a queue, a late key or a silent speaker. A scratch build named the frames of every datagram,

@@ -1,5 +1,7 @@
 # Who stays stuck with guests and revocations
 
+Area: testing. Status: measured.
+
 Seeds 100000101000000 to 100000101002499 were played, up to 12 peers: 1,814 runs, of which 36 broke `progress` first (2.0%). Thirty timelines were read. Seeds are given by their last digits.
 
 | Runs | Kind | What was done |

@@ -1,5 +1,7 @@
 # A tap counts for what it was aimed at
 
+Area: screens. Status: decided.
+
 **Problem.** In Chromium, a notice that expired dropped the votes by 52 px, and a Yes admitted the other newcomer. A line of speakers that wrapped moved every tile
 by 25 px, and the microphone went to the wrong channel. Votes, rings and dialogs each had a guard, and each knew only of its own changes.
 

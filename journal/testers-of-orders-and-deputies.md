@@ -1,5 +1,7 @@
 # What a tester found in orders, deputies and the board
 
+Area: testing. Status: measured.
+
 The tester was a model that had written none of the code. It used real processes, each in a network namespace, through the commands and their JSON, on developers' builds from along the way.
 The machine was overloaded, so it judged answers and not times. **It did not use the page, a gateway, guests or the metrics, and heard no order's voice.**
 

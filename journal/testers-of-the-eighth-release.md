@@ -1,5 +1,7 @@
 # What a tester found in 0.8.0
 
+Area: testing. Status: measured.
+
 The last build that was tried had [a new rule for dead-spot texts, and receipts along a chain](who-had-a-seat.md#why-it-was-taken-back). Both were taken back for a while, and the rule now goes by stays.
 
 The tester was a model that had written none of the code. It used real processes, each in a network namespace, through the commands, their JSON, the page in Chromium and the terminal.

@@ -1,5 +1,7 @@
 # What testers left open in 0.5.0
 
+Area: testing. Status: measured.
+
 Ten testers (models) ran real processes. The scripts and leads of the first six were lost, so only what had reached [bugs/](bugs) is left of them.
 Three more tried `fd6b2eea` and reported 34 finds. The last tried the fixes of those, at `02ea9608`, and found eight more, of which three were regressions.
 Nobody has tried what came after that. Causes here are from reading.

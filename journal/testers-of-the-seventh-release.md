@@ -1,5 +1,7 @@
 # What testers left open in 0.7.0
 
+Area: testing. Status: measured.
+
 All testers were models, with real processes. After [the first four](fixes-that-were-taken-back.md), three took the restored fixes, and others took each batch of new ones.
 
 | Part | Finds | Of those, new since the build before | Also checked |

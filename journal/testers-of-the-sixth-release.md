@@ -1,5 +1,7 @@
 # What testers left open in 0.6.0
 
+Area: testing. Status: measured.
+
 Three testers (models) ran real processes of 0.5.0, and reported 39 finds. A fourth tried the first fixes, at `93f84675`, and found nine more, of which six were regressions.
 A fifth had 25 minutes for the rest, as of `448dae9a` with the last fixes of notes, and found nine, of which four were regressions. [One of those](bugs/a-few-decided-for-all-at-a-merge.md) is mostly mended. Nobody has tried what came after. Causes are from reading.
 

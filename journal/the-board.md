@@ -1,5 +1,7 @@
 # Every team on one board
 
+Area: messages. Status: decided.
+
 ## The problem
 
 A dispatcher could watch 16 of 309 channels, and was a voter in each. Three such seats froze a team of three when its uplink died.

@@ -1,5 +1,7 @@
 # One book of who may be in a call
 
+Area: secrecy. Status: decided.
+
 ## The problem
 
 Shutting the removed out fails across regroups and merges. A stranger with a cancelled ticket can hear those who cancelled it, and good members are stranded.

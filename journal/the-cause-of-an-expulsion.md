@@ -1,5 +1,7 @@
 # The cause of an expulsion
 
+Area: secrecy. Status: decided.
+
 ## The problem
 
 A device says yes by itself to expelling somebody who is revoked, or is barred in a related call. The log must not call that a person's word.

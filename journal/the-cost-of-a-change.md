@@ -1,5 +1,7 @@
 # What a change costs on a radio, and why HaLow collapsed
 
+Area: transport. Status: decided.
+
 All figures are from `lab sim`. Liveness, caps and routes were being changed at the same time, so a step between two
 rows is not always this work's alone.
 

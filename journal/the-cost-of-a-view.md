@@ -1,5 +1,7 @@
 # The processor time of a view
 
+Area: speed. Status: decided.
+
 A view costs a member of 60 about 12 ms, voice included. The goal was 5. **It was not met.** A real `busy_call` takes no less than at 0.7.0: [820 to 944 µs a frame, against 818 to 866](the-slowest-joins.md#real-processes).
 
 | % of a simulated `busy_call` | |

@@ -1,5 +1,7 @@
 # The button's channel outlasts a restart
 
+Area: screens. Status: decided.
+
 **Problem.** After a restart, the first channel to come back took the button, so a dispatcher talked on a channel that they had not chosen. The missed rings were gone too.
 
 **Choice.** Both are saved in the setting `desk`, off the peer's thread, when they change. What is saved is where the button *is*, not only what was tapped:

@@ -1,5 +1,7 @@
 # What a promise carries back
 
+Area: membership. Status: decided.
+
 ## The problem
 
 A promise reports the step that its sender has accepted, and carried that step with its MLS commit: 5.7 kB in a call of 60. In `found/leader_cut_no_multicast` the promises to three rivals

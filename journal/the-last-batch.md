@@ -1,5 +1,7 @@
 # Six batches of changes, compared together
 
+Area: speed. Status: measured.
+
 Sites, bridges, entry, voice, notes and unsticking were written side by side. Each should have been compared with its parent, but the machine could not carry that: six builds and test suites at once took 15 minutes for what takes 3.
 So they were merged, and compared as one. What each gains by itself is known only from its own scenarios, in its own file.
 

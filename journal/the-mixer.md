@@ -1,5 +1,7 @@
 # A dispatcher's mixer, and one press on several channels
 
+Area: screens. Status: decided.
+
 ## The problem
 
 Sixteen channels were mixed at one level, and the microphone went to one. The page also lost what mattered among many channels, on a small phone, and with large text.

@@ -1,5 +1,7 @@
 # The pace of notes
 
+Area: messages. Status: decided.
+
 ## The problem
 
 At first each author rested 200 ms between flights of up to 3 KB. That bounds one author. But a note for 60 costs three multicasts and 59 receipts, so the

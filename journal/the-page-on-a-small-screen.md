@@ -1,5 +1,7 @@
 # The page on a small screen
 
+Area: screens. Status: decided.
+
 At 200% on a phone, votes were 0 px high, the banner had one letter a line, and the talk button began 1,820 px down. At 100%, a text's card hid Answer, and Back covered the ticket's code.
 The body was a grid as high as the screen whose rows could all shrink to nothing. Each earlier fault had got a media query of its own. The one for a low screen was meant for a phone on its side, and large text made it match an upright one.
 

@@ -1,5 +1,7 @@
 # Keeping the past from newcomers, and delay out of pipes
 
+Area: secrecy. Status: decided.
+
 ## The problem
 
 At `09203b5` a joiner heard sound from before its seat: Opus's copy of the frame before, its

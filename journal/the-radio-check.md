@@ -1,5 +1,7 @@
 # The radio check
 
+Area: screens. Status: decided.
+
 **The promise.** What a screen says of hearing is true within 2 s. The checker judges it by the frames that each listener played, and by nothing else.
 
 **What it found.** 73 of 584 seeds broke it (from 2,000,000,000, up to 24 peers, with `--screens`):

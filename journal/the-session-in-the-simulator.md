@@ -1,5 +1,7 @@
 # The session in the simulator
 
+Area: testing. Status: decided.
+
 **The problem.** The lab drove `Peer` through an imitation of the session. What the program does above the peer was played only by tests with real processes:
 it gives up a join, lingers at a hang-up, rests a channel, and works out all that a screen says. The search could not find an untrue screen.
 

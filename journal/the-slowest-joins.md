@@ -1,5 +1,7 @@
 # What the slowest 1% of joins wait for
 
+Area: speed. Status: measured.
+
 **The four mends of the first table are not in the product.** They were built and measured on top of [the work on thin links](thin-waits.md), and stayed out with it. The first only undoes a cost of that work.
 Counting and parity do not need it, but were left out when `found/deep_queue_40` failed beside them. [Their tests](the-slowest-joins-tests.patch) passed there, and were not seen to fail without them.
 What [a true tablet](#a-true-tablet) needed is in the product. No figure here is of the product as it ships.

@@ -1,5 +1,7 @@
 # The socket on real networks
 
+Area: networks. Status: decided.
+
 Each fault has a story in `checks/networks`. The figures are single runs, on a busy machine.
 
 | Story | `09203b5` | Now |

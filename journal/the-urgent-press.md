@@ -1,5 +1,7 @@
 # The urgent press
 
+Area: screens. Status: decided.
+
 ## The control
 
 | Option | Verdict |

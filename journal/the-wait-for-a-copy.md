@@ -1,5 +1,7 @@
 # The wait for a lost frame's copy
 
+Area: voice. Status: decided.
+
 ## The problem
 
 Mouth to ear was 89 ms between two people, and the aim is 70 with no loss of intelligibility. [The buffer](jitter-buffer.md) waits one frame longer than it must,

@@ -1,5 +1,7 @@
 # The way to a site
 
+Area: transport. Status: replaced by [relays](a-talk-moves-onto-a-relay.md).
+
 Ways, races and spares have since been [replaced](a-talk-moves-onto-a-relay.md), so the patch below no longer applies.
 
 ## The problem

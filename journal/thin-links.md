@@ -1,5 +1,7 @@
 # Sixty members on 1 Mbit/s uplinks
 
+Area: transport. Status: decided.
+
 ## The problem
 
 `thin_links` did not form: 7 views in 30 s, with nobody talking. Three things were wrong at once.

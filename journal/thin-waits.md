@@ -1,5 +1,7 @@
 # Sending less: what has landed, and what waits
 
+Area: transport. Status: decided.
+
 The work on thin links was built as a whole, and stayed out because it deals every simulated run anew. Its two largest gains have now landed, each in a form that leaves most other runs the same.
 [thin.patch](thin.patch) holds the rest, which is **not in the product.** Figures are simulated, unless they are said to be real.
 

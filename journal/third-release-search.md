@@ -1,5 +1,7 @@
 # The fault search after the fixes
 
+Area: testing. Status: measured.
+
 ## At `a8331912`
 
 Later commits change only rings, the disk's writer, sound, rosters and commands, which these runs do not play.

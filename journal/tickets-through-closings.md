@@ -1,5 +1,7 @@
 # Tickets through closings
 
+Area: secrecy. Status: decided.
+
 ## The problem
 
 After eight blackouts, a call's first ticket was refused as cancelled. There were three limits behind that and its kin.

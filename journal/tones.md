@@ -1,5 +1,7 @@
 # A steady tone goes in Opus's music mode
 
+Area: voice. Status: decided.
+
 ## The problem
 
 Radios signal with tones, and [steady ones had holes](bugs/pure-tone-has-holes.md). At 500 Hz they went away without the copy of the frame before (FEC),

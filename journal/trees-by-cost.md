@@ -1,5 +1,7 @@
 # Trees, chosen by what they cost
 
+Area: transport. Status: decided.
+
 ## The problem
 
 Views used trees only under 4.5 Mbit/s, a limit that was meant to tell an uplink from a radio. So in `field/swarm_wider`, more room made a crowd slower: the leader sent

@@ -1,5 +1,7 @@
 # Making the screens true
 
+Area: screens. Status: decided.
+
 Using the page and the paperwork as a new user would showed what no test had: a dialog or a list of 60
 hid that the call had failed, and a guest read like a card holder wherever no mark could stand.
 

@@ -1,5 +1,7 @@
 # One identity on two devices
 
+Area: membership. Status: decided.
+
 Two devices with one key each took the other's seat for a stale life of their own, and asked for it back.
 That made 18 views a second, and nobody was told.
 

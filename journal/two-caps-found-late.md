@@ -1,5 +1,7 @@
 # Two caps that were found late
 
+Area: transport. Status: not in the product.
+
 This is built, and is not in the product: see [thin-waits.md](thin-waits.md).
 
 New dice turned two tests of thin uplinks red. Both faults were old.

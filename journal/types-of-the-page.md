@@ -1,5 +1,7 @@
 # The page's types are generated
 
+Area: screens. Status: decided.
+
 **The problem.** `web/scene.d.ts` repeated some forty Rust types by hand, and nothing compared the two.
 They had drifted: the page's `Call` had a field `side` that the peer had stopped sending. No script read it, so nobody was misled yet.
 

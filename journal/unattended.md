@@ -1,5 +1,7 @@
 # Recorders and gateways follow a person
 
+Area: equipment. Status: decided.
+
 ## The problem
 
 The day shift drove off with its tablets on, and the dispatcher regrouped. The radio gateway and the recorder have nobody to press Regroup, so they stayed in the dead call:

@@ -1,5 +1,7 @@
 # What kept people outside after the redesign
 
+Area: merging. Status: measured.
+
 The search at `3bc08f2a` played 2,606 seeds of up to 7 peers from 500000000. Three broke `progress`. They, the marked tests, `six_regroups_at_once` and `teams_adrift` were traced one by one.
 
 ## Mended

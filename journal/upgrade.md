@@ -1,5 +1,7 @@
 # Opening what the first release saved
 
+Area: storage. Status: decided.
+
 ## The problem
 
 Seat keys, aggregate signatures and closings change the encoding of every view, step and vote. Records

@@ -1,5 +1,7 @@
 # Meeting another version
 
+Area: storage. Status: decided.
+
 ## The problem
 
 Every datagram's first byte held a version, but one of another version was dropped as junk. A site that

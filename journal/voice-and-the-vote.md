@@ -1,5 +1,7 @@
 # Voice and the vote on a starved processor
 
+Area: speed. Status: decided.
+
 All of this is in the product but the first step, with which the figures were taken. That waits: see [thin-waits.md](thin-waits.md).
 
 **The heal of a 33/27 split, with sixty talking on six cores, still breaks promise 5 in about one run of five.** It did in a third to three quarters, by the hour. CI's split keeps its sixteen cores.

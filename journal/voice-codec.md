@@ -1,5 +1,7 @@
 # The codec, and the way to the sound card
 
+Area: voice. Status: decided.
+
 ## Problem
 
 Frames must all be one size, survive 10% loss, and cost little. The program must build with only

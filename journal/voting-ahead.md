@@ -1,5 +1,7 @@
 # Counting votes at the entrant, and voting ahead
 
+Area: membership. Status: decided.
+
 Figures are in ms, from `lab sim --computing 1` unless they are said to be real. Causes were read from a scratch build that printed every datagram's frames.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Waits for a seat, after the hub
 
+Area: membership. Status: decided.
+
 After liveness, knocking and spreading were rewritten for shared radios, about 2% of the search's seeds
 broke `progress`. Of 176 such seeds at `a1a4dd1`, 82 had more than 12 peers and a radio; those were not
 examined. The 67 with at most 12 peers were replayed, 45 still failed, and about 30 of those were read by

@@ -1,5 +1,7 @@
 # How often to wake
 
+Area: speed. Status: decided.
+
 At the baseline a peer woke for every datagram. Bare UDP shows what that costs: the same mesh is
 several times cheaper when it reads its socket once in 20 ms. But a vote that waits 20 ms at each hop
 makes every join slower.

@@ -1,5 +1,7 @@
 # What a screen hides, loses or confuses
 
+Area: screens. Status: decided.
+
 Found by playing a flood in Chromium with real peers. Each test named here was seen to fail on 0.7.0.
 
 ## The newest text was hidden

@@ -1,5 +1,7 @@
 # What pairs cost
 
+Area: transport. Status: decided.
+
 The counting is in the product, and so is the rule for idle pairs, but only behind a carrier or a NAT. Its figures here were taken together with shorter knocks, and not alone. The other steps are built, and wait: see [thin-waits.md](thin-waits.md).
 
 ## Counting first

@@ -1,5 +1,7 @@
 # Where the manual promised less than the brief, or two things at once
 
+Area: testing. Status: decided.
+
 A reviewer (a model) listed these for 0.4.0. A developer (a model) gave the verdicts, from reading. A judge (another model) read them, and corrected nine. [The limits of secrecy](limits-of-secrecy.md) have a page of their own.
 
 ## Less than the brief

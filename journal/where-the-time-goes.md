@@ -1,5 +1,7 @@
 # Where the time goes
 
+Area: speed. Status: measured.
+
 ## The question for many machines
 
 Where does the time to be on the air go in the whole `fleet`, and in the crowd of `crowd/incident`? A third of the fleet [is too much for 32 cores](fourth-release-fleet.md), and sixty hosts of four cores

@@ -1,5 +1,7 @@
 # Who had a seat when a text was written
 
+Area: messages. Status: decided.
+
 ## The problem
 
 A text names the readers of its author's newest view. From a dead spot that view is old: some readers have hung up, and some members are new.

@@ -1,5 +1,7 @@
 # Why `progress` broke, by cause
 
+Area: testing. Status: measured.
+
 At `9a6fb81d`, 12,447 seeds of up to 6 peers, from 700000000, had 40 failures. Eleven broke `progress`, and none safety. Another 5,919 seeds of up to 12 peers, from 43000000000, broke it 16 times.
 Those and [the earlier ones](unsticking.md#what-is-left) were sorted by their timelines. The tables name the seeds whose cause was found.
 

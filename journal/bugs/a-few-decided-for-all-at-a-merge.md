@@ -1,5 +1,7 @@
 # A few decided for all at a merge
 
+Area: merging. Status: fixed.
+
 **Found by** testers (models), with real processes. The rules are in `membership/overruling.rs`, and the tests in `crates/lab/tests/channels/bars.rs` and `secrecy/answers.rs`.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A follower of a regroup could count twice
 
+Area: merging. Status: fixed.
+
 **Found by** a tester (a model), by reading. Its script was not finished, so only the simulator has shown it.
 
 **How it showed.** Three of seven regrouped. One crashed, the other two had a closing, and the third came back. The call then passed for a majority, and its bar bound the other four at the merge.

@@ -1,5 +1,7 @@
 # A line of six stayed in two calls
 
+Area: merging. Status: fixed.
+
 **Found by** real peers in namespaces, each in range of its neighbours only. Two lines of six did not become one call in 24 s.
 
 The line opens two calls of three, and one votes to go into the other. That vote names a guide, and a view of the winner. The mover at the far end is two hops from the guide, and knocks take no relay.

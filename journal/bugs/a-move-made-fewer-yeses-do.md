@@ -1,5 +1,7 @@
 # A regroup or a merge made fewer yeses do, or lost them
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes. No release had the first two: they came with [keeping answers through a regroup](a-question-had-no-identity.md).
 
 | How it showed | Test, in `crates/lab/tests/secrecy/answers/regroups.rs` |

@@ -1,5 +1,7 @@
 # Restarts erased an answer, or the noes that held a vote back
 
+Area: merging. Status: fixed.
+
 **Found by** testers (models), with real processes. The first was made by [an earlier fix](restarts-and-outages-decided-votes.md).
 
 | How it showed | Test, in `crates/lab/tests/secrecy/answers/restarts.rs` |

@@ -1,5 +1,7 @@
 # A regroup reopened a vote that the rest had voted down
 
+Area: merging. Status: fixed.
+
 **Found by** two testers (models), with real processes. The asker was cut off and regrouped alone. The rest said no, and had a blackout. After the merge the question was open at all of them, without its noes, and could expel.
 
 **Cause.** [An earlier fix](a-question-had-no-identity.md) had the founder of a regroup open its questions in the new call. A move brought open questions along, unless the other call descended from the very one that was left.

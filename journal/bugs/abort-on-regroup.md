@@ -1,5 +1,7 @@
 # A regroup in the wrong instant ended the peer
 
+Area: merging. Status: fixed.
+
 **Found by** the review of endurance.
 
 **How it showed.** A frame and then a press came in the wake in which a call with a regroup on offer ended. The peer aborted, with all its calls.

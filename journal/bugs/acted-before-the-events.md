@@ -1,5 +1,7 @@
 # Regroup moved the talk button to another channel
 
+Area: screens. Status: fixed.
+
 **Found by** the third tester of the clients.
 
 **How it showed.** Somebody on two channels regrouped one. In 3 tries of 8 the next press went to the other, and in 5 an urgent

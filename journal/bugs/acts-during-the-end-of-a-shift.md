@@ -1,5 +1,7 @@
 # The end of a shift swallowed an alert, or a request to stop
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model). Out of range, End shift takes 3 s to hang up. An alert in that time was said to go to the next call, and was then deleted with the card. After a SIGTERM in that time the program started again, and ran on.
 
 **Cause.** Both decisions were made at the tap, and not looked at again.

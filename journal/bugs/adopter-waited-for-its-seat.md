@@ -1,5 +1,7 @@
 # A pause passed for a queue, and a seat took 11 s
 
+Area: membership. Status: fixed.
+
 **Found by** one real run of `small_calls` in CI, on `a872a455`, and then twice in [the real fleet](../where-the-time-goes.md).
 
 **How it showed.** A member of a small call resumes from a pause, and a view is proposed at once. It is chosen about twice the pause's length later. Voice flows meanwhile.

@@ -1,5 +1,7 @@
 # Alarms of safety that had been set aside
 
+Area: testing. Status: fixed.
+
 **Found by** the fault search and the check from outside. Each had been read as false, or not traced. They were traced again here by a developer (a model).
 
 | Alarm | Verdict | What was done |

@@ -1,5 +1,7 @@
 # An alert took a position to a new call after `position off`
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), as a lead from reading.
 
 **Cause.** An alert's copy for another call bore the first one's position, whatever the setting.

@@ -1,5 +1,7 @@
 # An alert reached nobody new once its sender was lost
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model), on the page. The manual had part of it as a limit.
 
 **How it showed.** Cy was paused for 3 s, and Dee raised an alert and was lost. Cy came back beside three members who held it, and was never shown it. Nor was a newcomer, or a member with an empty disk.

@@ -1,5 +1,7 @@
 # An alert forgot a reader who dropped out
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** Somebody who died just before an alert, and was then dropped, was not among those who had not acknowledged it.

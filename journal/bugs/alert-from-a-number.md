@@ -1,5 +1,7 @@
 # An alert lost its sender's name with the call
 
+Area: messages. Status: fixed.
+
 **Found by.** A new browser test.
 
 **How it showed.** After an urgent press in a rung call that had ended, the card said "ALERT from #9b56e10d".

@@ -1,5 +1,7 @@
 # An alert lived and died with a call on the screen
 
+Area: messages. Status: fixed.
+
 **Found by.** Testers (models).
 
 **How it showed.** An alert vanished, unacknowledged, when a rung call ended or its reader restarted alone. A text went the same way. An alert went only to a dead member, a recorder or a rung call. A cancel skipped a channel that had been left.

@@ -1,5 +1,7 @@
 # An alert that was raised in no call was never logged
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), who left the only channel, raised an alert and cancelled it.
 
 **Cause.** A row needs its call's name. Such an alert is kept under an empty title, which is no name, so both the row and its recovery were skipped in silence.

@@ -1,5 +1,7 @@
 # An alert's marker went to 0°, 0° when its call ended
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes. It came of renewing such markers at all.
 
 **How it showed.** The marker left the last known position, and lost its callsign.

@@ -1,5 +1,7 @@
 # An alert left the map and the page with its call
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model).
 
 **How it showed.** Once its call had ended, an alert's marker was no longer renewed, and went stale in five minutes. And under a bare `muster ring`, the peer ended with the call, and the page said only *Hung up*.

@@ -1,5 +1,7 @@
 # An alert missed a channel's old call, and nobody was told
 
+Area: messages. Status: partly fixed.
+
 **Mended,** as far as the sender's count goes. Found by a tester (a model), and shown again with real processes.
 
 **How it showed.** One of three sleeps. The other two hang up, start again and open the channel afresh. One raises an alert, and reads "1 of 1". The sleeper wakes in the old call, cut off, and is offered the new one.

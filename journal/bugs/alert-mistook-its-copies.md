@@ -1,5 +1,7 @@
 # An alert mistook its copies
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** 1. A cancel in one call ended a separate alert in another. 2. An alert that was raised again kept its old acknowledgement in another call. 3. After a restart, it no longer followed its sender out of a call.

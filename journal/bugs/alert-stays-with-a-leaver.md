@@ -1,5 +1,7 @@
 # An alert stayed with somebody who could not take it
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** The only other live member of a frozen channel had left it. An alert there reached nobody, and never went to its sender's other channel.

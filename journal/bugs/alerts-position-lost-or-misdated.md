@@ -1,5 +1,7 @@
 # An alert's position was lost or misdated, and a map kept a cleared alert
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # Another life of a member's device held a call up
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), for the first, and by the fault search.
 
 | How it showed | Cause | Fix | Test |

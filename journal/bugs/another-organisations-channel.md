@@ -1,5 +1,7 @@
 # Another organisation's channel passed for the card's own
 
+Area: organisation. Status: fixed.
+
 **Found by** the third tester of the clients.
 
 **How it showed.** A guest in another organisation's MED found that her own MED tile talked there. Hanging up there kept her off

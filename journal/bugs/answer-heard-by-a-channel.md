@@ -1,5 +1,7 @@
 # A channel heard what was meant for a caller
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** Ana answered a ring with her microphone open on a channel, and the caller's device stalled. For 4.5 s the

@@ -1,5 +1,7 @@
 # Whoever answered a ring on a full disk was told that they had missed it
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model). The caller was told to try again.
 
 **Cause.** The callee starts the call, and gives no ticket until its first view is saved. The ring ran out, and any such end was called a loss of contact.

@@ -1,5 +1,7 @@
 # A key answered a question that the terminal had not shown
 
+Area: screens. Status: fixed.
+
 **Found by** a tester of the clients, on a real terminal whose output was stopped.
 
 **How it showed.** The screen asked whether to let Sam in, and stalled. Ana typed `y`, saw no change, and typed it again 1.5 s later. That carried an expulsion of which not a byte had reached her.

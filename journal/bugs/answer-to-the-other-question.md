@@ -1,5 +1,7 @@
 # Yes to "Expel Max?" let Max in
 
+Area: screens. Status: fixed.
+
 **Found by** the last tester of the screens, in plain use.
 
 **How it showed.** In a call that asks, somebody who had hung up knocked again while his expulsion was being voted on. The page showed one

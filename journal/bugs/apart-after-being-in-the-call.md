@@ -1,5 +1,7 @@
 # Somebody who had been in the call since was still called out of reach
 
+Area: screens. Status: fixed.
+
 **Found by** a developer (a model), while tracing a tester's report that `apart` stood for 45 s in a whole call.
 
 **How it showed.** A member was out of reach, came back, and was switched off. 15 s later the rest were told that others were on the channel elsewhere.

@@ -1,5 +1,7 @@
 # A frozen call and its successor were told that the other was out of reach
 
+Area: merging. Status: fixed.
+
 **Found by** a tester (a model), with real processes and `--via`.
 
 **Cause.** Two calls that an introducer kept listing were taken to be unable to reach each other, since they would have merged. A frozen call does not merge.

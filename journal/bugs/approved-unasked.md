@@ -1,5 +1,7 @@
 # The log named people who were never asked
 
+Area: log. Status: fixed.
+
 **Found by** the check from outside.
 
 **How it showed.** "Max was expelled, on the word of Ana, Ben", when their devices had said yes by themselves, for a

@@ -1,5 +1,7 @@
 # `call --ask` printed a ticket that let anybody in
 
+Area: secrecy. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 **How it showed.** After a crash in an ordinary call, `muster call --ask` went back into it and printed its ticket. A guest was

@@ -1,5 +1,7 @@
 # Audio that was too long for a path was lost for good
 
+Area: transport. Status: fixed.
+
 **Found by** the review of limits and long life, and the check from outside.
 
 **How it showed.** Two camps on paths of 576 bytes played 77% of their frames, with gaps of up to 12 s. In one camp multicast was

@@ -1,5 +1,7 @@
 # A channel that was joined again still counted as left
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester who tried to break [another fix](leave-undone-on-a-full-disk.md).
 
 **How it showed.** After `leave MED`, a ticket or a `join MED` beside no `up` led back, but `up` did not look for the channel again once that call was gone.

@@ -1,5 +1,7 @@
 # A queue at a backhaul passed for a cut
 
+Area: transport. Status: partly fixed.
+
 **Found by** `left_call_gains_a_companion` in `found`, which failed after other changes of timing.
 
 **How it showed.** Gaps of a second behind 624 kbit/s, as several came back. The link was offered up to 170% of what it carries, for a second and a half.

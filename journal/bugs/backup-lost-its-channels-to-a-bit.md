@@ -1,5 +1,7 @@
 # A damaged backup was restored without its declared channels
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model), who flipped a bit in each byte of a backup. After one in the label of the channels' line, `org restore` exited with 0 and declared none.
 
 **Cause.** That line is optional, and was found by its label alone.

@@ -1,5 +1,7 @@
 # `org backup` said "Saved", and had not
 
+Area: organisation. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A disk that could not save founded a call, or froze one
 
+Area: membership. Status: fixed.
+
 **Found by** two testers (models), with real processes, as three faults.
 
 | How it showed | Cause | Fix |

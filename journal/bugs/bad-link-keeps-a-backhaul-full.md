@@ -1,5 +1,7 @@
 # Talkers sent everything twice through a full backhaul
 
+Area: transport. Status: partly fixed.
+
 **Found by** a developer (a model), on seed 21 of `left_call_gains_a_companion`. The backhaul stayed full for 14 s with no fault.
 
 **Cause.** Over a slow link that loses 15%, each bundle repeats the one before. A full backhaul is slow and loses that much, so the repeats kept it so.

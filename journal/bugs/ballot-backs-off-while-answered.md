@@ -1,5 +1,7 @@
 # A ballot backed off while answers were still coming
 
+Area: membership. Status: fixed.
+
 **Found by** a failing test, while other faults were mended.
 
 **How it showed.** A cap of 800 kbit/s appeared in a call of 30, and a leave took up to 5 s. `a_cap_that_appears_in_mid_call_breaks_no_promise`

@@ -1,5 +1,7 @@
 # A merge was declined for a vote that had been lost before it
 
+Area: merging. Status: fixed.
+
 **Found by** the third tester of the core.
 
 **How it showed.** Somebody out of range gave the third yes of four to a vote that the others had lost without her. She regrouped,

@@ -1,5 +1,7 @@
 # Old disks close a call with a device that they had expelled
 
+Area: secrecy. Status: open.
+
 **Found by** the fault search, and shown with real processes by a tester (a model). **It is open.**
 
 **How it shows.** Xan is out of reach, and Ann and Bob expel it. Both die, and come back with their saved calls as they were before. The three close that past view, and Xan hears them.

@@ -1,5 +1,7 @@
 # Two peers on bare pipes loop through radios that amplify
 
+Area: equipment. Status: open.
+
 **Found by** a tester of the clients (a model). **Open.**
 
 **How it shows.** Two peers with `--mic -` and `--speaker -` are wired to radios on one frequency. If the way from one to the other gains over 3 dB, a sound goes round without end.

@@ -1,5 +1,7 @@
 # Four ways to lift a bar that nobody had decided to lift
 
+Area: secrecy. Status: fixed.
+
 **Found by** three testers (models), with real processes.
 
 **How it showed.** In each case the expelled device heard somebody who had held its bar.

@@ -1,5 +1,7 @@
 # A new call or a merge undid an expulsion
 
+Area: secrecy. Status: fixed.
+
 **Found by** the reviews of merges and of endurance.
 
 **How they showed.**

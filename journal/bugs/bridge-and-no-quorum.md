@@ -1,5 +1,7 @@
 # A call with a bridge froze after a restart
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes, as two faults.
 
 **How it showed.** The member at a tunnel's mouth restarted, between seven and seven, and all stayed cut off. And after a blackout no call closed if its members needed a bridge.

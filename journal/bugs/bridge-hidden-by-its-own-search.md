@@ -1,5 +1,7 @@
 # The search for a bridge switched itself off
 
+Area: transport. Status: partly fixed.
+
 **Found by** the fault search with the checker's exception for bridged pairs taken out, and by eighteen scenarios with one or two bridges, on four seeds each.
 It is what [the first fix](slow-to-find-a-bridge.md) left.
 

@@ -1,5 +1,7 @@
 # A recorder whose recording had ended early exited with 0
 
+Area: equipment. Status: fixed.
+
 **Found by** the second tester of the operator's tools.
 
 **How it showed.** A full disk ended the recording, with an event. Hours later the recorder was stopped, and its status said that

@@ -1,5 +1,7 @@
 # Two builds shared a call, passed no alert, and did not say so
 
+Area: storage. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** In a team that was half updated from `9a6fb81d`, all heard each other, but alerts and texts reached only the sender's own build. `other_version` never came.

@@ -1,5 +1,7 @@
 # A call for help in the terminal was taken for a paste
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model). It is the third time that this guard has been mended.
 
 **How it showed.** `u` `y` `e` `y` over a hung link, or `e` `y` and then a text at a stalled peer, gave *Pasted text is ignored*. With the invitation up, `e` only closed it.

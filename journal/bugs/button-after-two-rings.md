@@ -1,5 +1,7 @@
 # After two rings the button talked on another channel
 
+Area: screens. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** Ana had chosen MED, and rang two people in turn. When both calls had ended, her button talked on LOG.

@@ -1,5 +1,7 @@
 # A question that failed in a call of two declined a merge for ten minutes
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search, on seed 1000002014280. That seed failed before this fix and holds now, on a build that has other changes too.
 
 **Cause.** A call of two expels nobody, so a question about a bar fails there with no no. A scout that remembered that took it for the people's refusal, however many had come since.

@@ -1,5 +1,7 @@
 # A call opened unasked beside a guest whom another seeker had found
 
+Area: organisation. Status: fixed.
+
 **Found by** the fault search, on seed 100000001000132, and on 0.6.0 too.
 
 **How it showed.** A guest had restarted, and was cut off. Three card holders then asked for the channel, and one opened a call unasked.

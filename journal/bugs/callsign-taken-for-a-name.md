@@ -1,5 +1,7 @@
 # A callsign rang somebody who had it for a name
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** Di Cole was CHARLIE, and had no direct path. `ring CHARLIE` rang Charlie Fox. A tap on Di's name sends the same callsign, and so does Ring back.

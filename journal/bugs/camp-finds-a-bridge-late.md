@@ -1,5 +1,7 @@
 # A small camp took seconds to find a bridge in mid-talk
 
+Area: transport. Status: fixed.
+
 **Found by** the tester of radios, with real processes: a talker in a multicasting call of 16 lost its path to three listeners, who missed 0.7 to 4.8 s.
 It was traced in the simulator, and not rerun with real processes.
 

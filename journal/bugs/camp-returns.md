@@ -1,5 +1,7 @@
 # A camp that returned was never all seated
 
+Area: transport. Status: partly fixed.
+
 **Found by** the review of large calls (`camp_returns`).
 
 **How it showed.** Twelve on a slow radio came back to a call of 38. On half the seeds some were still not heard after 10 s.

@@ -1,5 +1,7 @@
 # `invite --cancel` printed the old ticket, and cancelled nothing
 
+Area: secrecy. Status: fixed.
+
 **Found by** the testers of the core and of the clients.
 
 **How it showed.** Two of three died, and the third asked before it knew. The call closed, the command printed the successor's

@@ -1,5 +1,7 @@
 # A cancelled alert kept standing for somebody who never had an earlier one
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), who was trying to break `2f323b89`. That commit caused it.
 
 **How it showed.** Ana had raised and cancelled an alert on MED before Cy came. Her next reached him on MED and LOG. One of them

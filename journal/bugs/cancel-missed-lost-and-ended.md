@@ -1,5 +1,7 @@
 # A cancel missed an alert that a disk had lost, or whose call had ended
 
+Area: messages. Status: fixed.
+
 **Found by** two testers (models), with real processes.
 
 **How it showed.** A sender came back on an empty disk, and raised and cancelled an alert while the only holder of its first was away. The first then stood again, everywhere.

@@ -1,5 +1,7 @@
 # A cancelled alert comes back with a holder who missed the cancel
 
+Area: messages. Status: fixed.
+
 Still open. A tester (a model) found it.
 
 **How it shows.** A holder is away for the cancel, and everybody who has that goes off shift. The holder then alarms the new shift.

@@ -1,5 +1,7 @@
 # A cancel by a member who was one cancel behind was lost
 
+Area: messages. Status: fixed.
+
 **Found by** the second tester of the core.
 
 **How it showed.** Ben's link dropped for 0.7 s. Ana cancelled, which printed a new ticket. Ben cancelled 0.2 s later, with status

@@ -1,5 +1,7 @@
 # A cancelled alert was raised at a reader who got it ahead of its cancel
 
+Area: messages. Status: fixed.
+
 **Found by** the fault search, in seed 1000000003875.
 
 **How it showed.** A reader who had been away was passed an alert, and then its cancel. The alert was reported as raised. Its end was not, since a later one of the same sender's stood there.

@@ -1,5 +1,7 @@
 # A cancelled alert came back, and stood for good
 
+Area: messages. Status: fixed.
+
 **Found by.** Testers (models), and the fault search in seeds 7730000002312 and 7730000015937.
 
 **How it showed.** A sender on an old disk raised its cancelled alert at a newcomer, and could not cancel it. A member with an empty disk was given an alert without its cancel. Somebody who was away through 17 urgent presses kept the first.

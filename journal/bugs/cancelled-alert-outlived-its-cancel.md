@@ -1,5 +1,7 @@
 # A cancelled alert alarmed the next shift
 
+Area: messages. Status: fixed.
+
 **Found by** two testers (models), with real processes.
 
 **How it showed.** A holder was in a dead spot for the cancel. The shift changed, with an overlap. The holder came back and passed the alert to everybody as standing.

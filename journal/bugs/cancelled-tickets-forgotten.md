@@ -1,5 +1,7 @@
 # A cancelled ticket admitted again after two restarts
 
+Area: secrecy. Status: fixed.
+
 **Found by** the tester of the core.
 
 **How it showed.** Two regrouped, cancelled the tickets, had two blackouts and merged back. The old ticket then got a seat, and

@@ -1,5 +1,7 @@
 # Cancelled tickets slipped through a merge in three more ways
 
+Area: secrecy. Status: fixed.
+
 **Found by** two testers (models), with real processes.
 
 | How it showed | Cause | Fix |

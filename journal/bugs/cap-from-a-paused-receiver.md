@@ -1,5 +1,7 @@
 # A paused receiver showed a cap, and jitter kept it
 
+Area: transport. Status: fixed.
+
 **Found by** tracing `bridged_returner` in `found`, which had been marked as a bridge that is found late.
 
 **How it showed.** On links with no cap and 25 ms of jitter, a talker believed in 32 kbit/s for 20 s. It dropped half of its bundles, and

@@ -1,5 +1,7 @@
 # Mending a name's capitals turned its past rows into a guest's
 
+Area: log. Status: fixed.
+
 **Found by** the third tester of the operator's tools.
 
 **How it showed.** `cat lee` became `Cat Lee`, and the others' logs then marked her earlier rows `[guest]`.

@@ -1,5 +1,7 @@
 # A thin link was full, and its sender did not know
 
+Area: transport. Status: partly fixed.
+
 **Found by** the fault search on radios and caps, and the review of its failures.
 
 | Scenario in `found` | Cause, as traced | Fix | Seeds that broke `time` |

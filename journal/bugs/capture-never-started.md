@@ -1,5 +1,7 @@
 # A plain sound card's microphone was never started
 
+Area: voice. Status: fixed.
+
 **Found by** reading how ALSA is called. No real card was tried, before the fix or after it.
 
 **Cause.** `snd_pcm_set_params` sets a start threshold of the whole buffer, 640 samples. The kernel starts capture by itself only on one

@@ -1,5 +1,7 @@
 # The page showed the answer to a newcomer's earlier try
 
+Area: screens. Status: fixed.
+
 **Found by** a tester of the last fixes, in three runs of five.
 
 **How it shows.** Ben says no, the newcomer restarts and knocks again, and Ben says yes. His card says "You said no" until the first try lapses. The vote is right.

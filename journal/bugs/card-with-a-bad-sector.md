@@ -1,5 +1,7 @@
 # `init` could not mend a card with a bad sector
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** With EIO on `card`, the peer named no file, and `init` failed in the same way, even with `--replace`.

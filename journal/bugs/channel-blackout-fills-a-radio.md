@@ -1,5 +1,7 @@
 # After a blackout, a channel filled its radio
 
+Area: transport. Status: partly fixed.
+
 **Found by** the review of failures on radios.
 
 **How it showed.** Thirty or fifty on one Wi-Fi restarted within 2 s. The radio stayed full, rival calls were opened, and with

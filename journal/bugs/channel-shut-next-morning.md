@@ -1,5 +1,7 @@
 # One who hung up out of range kept the channel shut
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Cy walked out of range, and all three stopped in good order. Next morning all waited, cut off, and an alert reached nobody.

@@ -1,5 +1,7 @@
 # The checker took four kinds of rightful move for a minority's
 
+Area: testing. Status: fixed.
+
 **Found by** the fault search. Each reported a break of `minority`: a peer had a seat in another call, though the one that it held had no
 quorum and nobody had asked. A model read each timeline.
 

@@ -1,5 +1,7 @@
 # The checker saw neither what the removed played nor what a minority did
 
+Area: testing. Status: fixed.
+
 **Found by** the review of the checks.
 
 **How it showed.** `8284b24` passed 106,741 seeds of the search with no fault of promises 1 to 4, while real processes broke

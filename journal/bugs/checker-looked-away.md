@@ -1,5 +1,7 @@
 # The lab passed faults, and failed runs that no design could pass
 
+Area: testing. Status: fixed.
+
 **How it showed.** A false eviction, a fork or twin alarm, a gap of 9 s on a narrow path and a run that ended frozen all
 passed. Of 128 failing seeds with no radio, 39 were the lab's own. The checker took over eight minutes on 2,500 s of churn.
 

@@ -1,5 +1,7 @@
 # The checker did not see a scout's yes
 
+Area: testing. Status: fixed.
+
 **Found by** the fault search, as "bars peer N, though no majority voted to": twelve of the 2,000 seeds from 100000001000000, and seed 100000000000817.
 
 **Cause.** The lab took each yes from the events that a person is shown. A scout is shown nothing of the call that it tries, and its device says yes to a notice by itself.

@@ -1,5 +1,7 @@
 # The checker demanded audio for somebody who had been voted out
 
+Area: testing. Status: fixed.
+
 **Found by** the fault search, at seed 130019129.
 
 **How it showed.** It reported a gap of 21 s, and a break of `progress`.

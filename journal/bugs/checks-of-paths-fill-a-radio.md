@@ -1,5 +1,7 @@
 # Checks of paths filled a Wi-Fi without multicast
 
+Area: transport. Status: fixed.
+
 **Found by** measuring the manual's figures again, and by `teams_no_multicast`. It came with the fixes of
 [long audio](audio-too-long-for-its-path.md) and [bridges](slow-to-find-a-bridge.md), and was never released.
 

@@ -1,5 +1,7 @@
 # A press went to another channel than the one just chosen
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model).
 
 **How it showed.** During a rung call, the channel that had had the button got a new id. The person chose another channel and talked, and the first one heard it. `talk --urgent` exited with 0, and sent nothing.

@@ -1,5 +1,7 @@
 # Claiming a member's incarnation kept it out
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** An expelled member knocked once a second in a dropped member's incarnation. The dropped member never got back in.

@@ -1,5 +1,7 @@
 # A forged claim of a full radio slowed a join
 
+Area: transport. Status: fixed.
+
 **Found by** an earlier review, which listed it as a known fault.
 
 **Seen.** An entrant has no key, and reads the radio's queue from a byte in the clear. With that forged and 17 to 39%

@@ -1,5 +1,7 @@
 # Signers who merged back never beat again
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search.
 
 **How it showed.** Two old disks closed a past list, and merged back into the live call within 3 s. In a quiet call they then thought

@@ -1,5 +1,7 @@
 # A closing ended a crossing whose seat was on the way
 
+Area: merging. Status: fixed.
+
 **Found by** `bar_while_frames_wait` on seed 2, when four more bytes in a view had dealt it new luck: gaps of 520 to 620 ms, both ways.
 
 **How it showed.** A person in a frozen call pressed to follow a relative. 135 ms later their own call closed, and they were alone in its successor. The relative seated them 150 ms after that.

@@ -1,5 +1,7 @@
 # A returner has missed a closing, and then a merge
 
+Area: merging. Status: open.
+
 **Open,** and as old as merges. **Found by** a tester (a model), with real processes.
 
 **How it shows.** Two of six regroup out of range. A third's device dies, the other three have blackouts, and the calls merge into the regroup. That device starts, is told `cut_off`, and is offered the live call. One Regroup takes it in.

@@ -1,5 +1,7 @@
 # Three closings that everybody could sign, and that led nowhere
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search. Each call stayed frozen until a person regrouped. The rules of a closing are unchanged: only what a founder draws up is.
 
 | Seeds | Cause | The rule now | Test in `stuck`, seen to fail |

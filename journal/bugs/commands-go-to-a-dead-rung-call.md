@@ -1,5 +1,7 @@
 # After a crash, texts and urgent presses went to a dead rung call
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model). The person was back on a channel, and a bare `text` gave "0 of 0".
 
 **Causes.** A command that names no call took any rung call first, also a saved one whose other end had gone.

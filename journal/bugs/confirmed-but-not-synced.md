@@ -1,5 +1,7 @@
 # Confirmed, but not synced
 
+Area: storage. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** With every sync failing under strace, a second `muster notice` said "Nothing new" and exited 0.

@@ -1,5 +1,7 @@
 # Agreeing to one loss agreed to any
 
+Area: storage. Status: fixed.
+
 **Found by** a tester (a model).
 
 **How it showed.** A handset raised an alert while its laptop showed *Delete what has not been sent?* about a text. The answer deleted the alert too, untold. End shift did the same to a later text.

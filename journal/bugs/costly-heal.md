@@ -1,5 +1,7 @@
 # The gap at a heal grew with the machine's load
 
+Area: speed. Status: fixed.
+
 **Found by** the review of the checks.
 
 **How it showed.** With real processes on five cores, the minority of `split_33_27` missed 220 to 520 ms

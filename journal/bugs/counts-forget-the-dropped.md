@@ -1,5 +1,7 @@
 # Counts and roll calls forgot the dropped, and gave wrong ages
 
+Area: messages. Status: fixed.
+
 **Found by.** Testers (models).
 
 **How it showed.** "10 of 10" hid somebody who had been away for 3 s. A merge, a restart or a hang-up took a missing person off a roll call, and a dropped recorder was put on it. A position kept the age that it was sent with, contact counted from when a loss was noticed, and an old text had no date. A clock that was set back kept an alert at its first place.

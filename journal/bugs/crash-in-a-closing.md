@@ -1,5 +1,7 @@
 # A crash during a closing froze the call
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes and power cuts.
 
 **How it showed.** A call of two closed, and one died before it had saved the successor. It came back in its own home, and both stayed out until they regrouped.

@@ -1,5 +1,7 @@
 # Mending a damaged card deleted notes
 
+Area: storage. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** `init` with the device's own card, as the error advised, deleted its standing alert and an unsent text.

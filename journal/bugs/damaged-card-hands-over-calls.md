@@ -1,5 +1,7 @@
 # A damaged card handed its calls to the next one
 
+Area: storage. Status: fixed.
+
 **Found by** the model that tried to break the fixes of the store.
 
 **How it showed.** Over a damaged card, `init` took a colleague's card without `--replace`, and left the saved calls there.

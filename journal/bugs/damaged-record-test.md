@@ -1,5 +1,7 @@
 # The test of a damaged record failed by chance
 
+Area: testing. Status: fixed.
+
 **Found by** the review of the checks.
 
 **How it showed.** `a_damaged_record_is_reported_and_a_ticket_gets_back_in` failed about one run in ten under load, with an

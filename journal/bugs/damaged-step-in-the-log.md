@@ -1,5 +1,7 @@
 # One damaged line of the log made a false row, and hid the rest
 
+Area: log. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** After a flipped bit in the line on a leave, `muster log` printed a join at the wrong view with voters who had gone, and

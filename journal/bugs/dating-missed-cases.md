@@ -1,5 +1,7 @@
 # Texts still went to old lists
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** 1. A companion who was back first gave one to a leaver. 2. An outage too short for a drop left it undated. 3. It missed a newcomer if that, or the senior member, had restarted. 4. A later text overtook it on the way to a newcomer.

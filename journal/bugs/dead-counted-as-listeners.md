@@ -1,5 +1,7 @@
 # A dropped speaker counted the dead in *Heard by*
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A talker was dropped, and came back to a frozen call. With all three others dead for 30 s, her status still named them as hearing her.

@@ -1,5 +1,7 @@
 # A dead recorder was listed as a missing person
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model).
 
 **How it shows.** A recorder is dropped. Somebody who joins afterwards calls the roll, and it is never complete.

@@ -1,5 +1,7 @@
 # A listener in a large camp missed the start of a press
 
+Area: transport. Status: partly fixed.
+
 **Found by** the tester who tried to break [the earlier fix](one-narrow-listener.md), and by `multicast_fails` in the check from outside.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A leave, a hang-up and a vote were confirmed before they were saved
 
+Area: storage. Status: fixed.
+
 **Found by** a tester (a model), with slow syncs, a read-only disk and power cuts. The vote was found by reading.
 
 **How it showed.** `leave` exited with 0, and after a power cut its person was live in the call. After SIGTERM on a read-only disk and status 0, the call came back, and its old ticket seated a listener.

@@ -1,5 +1,7 @@
 # Two offices that had declared channels equally often never agreed
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** After backups and restores both ways their lists still differed, and the backup had the last writer's. Nothing was said.

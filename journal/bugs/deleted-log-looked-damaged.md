@@ -1,5 +1,7 @@
 # A log that was deleted beside a running peer looked damaged for good
 
+Area: log. Status: fixed.
+
 **Found by** the third tester of the operator's tools.
 
 **How it showed.** The manual says to delete the folder. Every later `muster log` then exited with 50. That was worse than the

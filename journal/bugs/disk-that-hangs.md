@@ -1,5 +1,7 @@
 # A disk that hung wedged a call that said it was live
 
+Area: storage. Status: fixed.
+
 **Found by** the last tester of the core, with real processes. The second release does it too.
 
 **How it showed.** One member's write neither failed nor ended. Two of five then restarted, and stayed outside, untold. Everybody was refused `regroup`, since the call

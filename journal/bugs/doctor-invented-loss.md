@@ -1,5 +1,7 @@
 # The doctor reported loss where there was none
 
+Area: networks. Status: fixed.
+
 Between two NATs `doctor` said that 44 to 46% were lost, on links that lost no frame.
 
 A link numbers all its datagrams with one counter, and loss was read from the gaps. Tries at a private address, or at a hole

@@ -1,5 +1,7 @@
 # `doctor` passed a peer that reached nobody, or that hung
 
+Area: networks. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Behind a firewall, a restarted peer got "2 of 2" and status 0. For a stopped one it said "A peer would listen".

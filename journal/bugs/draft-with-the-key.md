@@ -1,5 +1,7 @@
 # A killed `org backup` left a draft that held the key
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester of the operator's tools, as a lead, and confirmed by the tests below.
 
 **How it showed.** Ctrl-C while a slow stick synced left `muster-….new` beside the backup, with the organisation's key in it. Nothing

@@ -1,5 +1,7 @@
 # The checker took a return through a closing for a leak
 
+Area: testing. Status: fixed.
+
 **Found by** the search, at seed 193004643.
 
 **How it showed.** A break of `secrecy`. Peer 2 had been expelled from an earlier call, and every disk that knew so was lost.

@@ -1,5 +1,7 @@
 # A dropped member heard a seated speaker without limit
 
+Area: secrecy. Status: fixed.
+
 **Found by** the check from outside.
 
 **How it showed.** Of five real processes, d and e were cut off and dropped. For a moment d reached the rest and was

@@ -1,5 +1,7 @@
 # A cut between two who are dropped loses a word
 
+Area: transport. Status: open.
+
 **Open. Found by** the fault search, on seed 1000002015840.
 
 **How it shows.** Peers 1 and 2 have been dropped, and do not know it yet. They come back in reach of the rest just as they are cut from each other,

@@ -1,5 +1,7 @@
 # The page took an earlier alert as the receipt for a new one
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with a handset whose uplink failed.
 
 **How it showed.** An alert stood, and had been acknowledged. Its person pressed Urgent while the phone could hear the laptop but not reach it. The press was lost for good, with no warning, under the words *Acknowledged by Bob*.

@@ -1,5 +1,7 @@
 # A member moved to a call for which its own had not voted
 
+Area: merging. Status: fixed.
+
 **Found by** `left_call_gains_a_companion` on seed 65 of 160, as an alarm of `minority`. 0.6.0 has the same code.
 
 **How it showed.** A call had voted to go to one relative, which then froze. Its guide tried a second, and asked for a new vote. One member went there at once, with its microphone, though that vote was never won.

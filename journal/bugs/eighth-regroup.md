@@ -1,5 +1,7 @@
 # From the eighth regroup on, a fresh ticket was refused
 
+Area: secrecy. Status: fixed.
+
 **Found by** the tester who tried to break the fixes of secrecy.
 
 **How it showed.** A ticket that had been printed seconds before a regroup was "cancelled".

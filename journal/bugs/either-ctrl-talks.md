@@ -1,5 +1,7 @@
 # On Windows, left Ctrl opened the microphone when right Ctrl was the talk key
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), from reading. Alt and Shift were the same.
 
 **Cause.** Only raw input's virtual key was kept, which is one code for both sides.

@@ -1,5 +1,7 @@
 # A thief's promise of a seat kept people out, and refused their Regroup
 
+Area: secrecy. Status: fixed.
+
 **Found by** the fault search: seeds 97003195, 97009787, 120006283 and 120022565.
 
 **How it showed.** In a frozen call, `regroup` answered that there was a quorum, and a member with an empty disk never came to the closing that needed it.

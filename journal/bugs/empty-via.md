@@ -1,5 +1,7 @@
 # An empty `MUSTER_VIA` stopped the peer
 
+Area: networks. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** `MUSTER_VIA=` in a unit file, or a comma at the end of the list, gave status 2.

@@ -1,5 +1,7 @@
 # End shift deleted saved texts that the log lacked
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), on a disk that stayed full.
 
 **How it showed.** 29 of 30 texts that were counted as saved never reached the log, which read as whole. The same happened if the peer was stopped and `log/` moved away to make room,

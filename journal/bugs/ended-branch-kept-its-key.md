@@ -1,5 +1,7 @@
 # A branch that had ended came back with its old key
 
+Area: secrecy. Status: fixed.
+
 **Found by** the search, at seed 43000002745, on a build with other changes of timing. It broke `secrecy`.
 
 **How it showed.** Peer 7 was in a frozen successor, and tried its parent again. It hung up, which ended the parent, asked again, and was led to the parent's door.

@@ -1,5 +1,7 @@
 # A takeover never ended
 
+Area: membership. Status: fixed.
+
 **Found by** the tracing of the search's failures.
 
 **How it showed.** After a heal nobody was seated again, though a majority was healthy.

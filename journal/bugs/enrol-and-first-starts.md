@@ -1,5 +1,7 @@
 # `enrol` without its folder, and first starts on a full disk
 
+Area: organisation. Status: fixed.
+
 **Found by** the second tester of the operator's tools.
 
 | What showed | Cause and fix |

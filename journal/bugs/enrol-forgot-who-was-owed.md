@@ -1,5 +1,7 @@
 # `enrol` left out people who needed a new card
 
+Area: organisation. Status: fixed.
+
 **Found by** the third tester of the operator's tools.
 
 **How it showed.** With the old folder deleted, it did not name somebody who had lost or regained a channel. After a run that

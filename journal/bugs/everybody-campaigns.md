@@ -1,5 +1,7 @@
 # Fifty members began a takeover at once
 
+Area: membership. Status: fixed.
+
 **Found by** tracing `leader_cut_no_multicast`, which a tester's scenario had led to.
 
 **How it showed.** The leader of sixty on a Wi-Fi with no multicast was cut off. A second later 2,958 prepares left within 200 ms, and the duel filled

@@ -1,5 +1,7 @@
 # One person, or a minority, expelled somebody by way of a regroup
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.**

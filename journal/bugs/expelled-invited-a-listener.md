@@ -1,5 +1,7 @@
 # The expelled invited a listener
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** In a later call of the channel, which had not barred it, an expelled device gave out a ticket. Its guest heard those who shut the device out.

@@ -1,5 +1,7 @@
 # One who was expelled while away was never told, once the call had closed
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** After an expulsion and a blackout, the absent member came back, stayed cut off, and was offered a regroup.

@@ -1,5 +1,7 @@
 # Whoever was expelled did not read so on the page
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), on the page in Chromium.
 
 **How it showed.** A call froze just as a vote to expel Eve got its majority. Her page said *You can talk*, and then offered a Regroup that left her alone. In another call she was expelled while her peer was dead. It was restarted, and exited before her open page had found it, which went on saying *Muster is not answering*.

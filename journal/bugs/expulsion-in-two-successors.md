@@ -1,5 +1,7 @@
 # One expulsion stood in two successors
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), who killed a peer in the first 50 ms of an upgrade: 7 of about 130 tries.
 
 **Cause.** The log had one successor of the old call when the peer died, and the next start made another. Each carries out the expulsion that the old call left unfinished, and each got a row.

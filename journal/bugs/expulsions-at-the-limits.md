@@ -1,5 +1,7 @@
 # Expulsions that silently never happened
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of endurance.
 
 | How it showed | Cause | Fix |

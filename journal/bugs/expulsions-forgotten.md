@@ -1,5 +1,7 @@
 # A vote to expel vanished, or stuck with enough yeses
 
+Area: membership. Status: fixed.
+
 **Found by** the tester of the core.
 
 **How it showed.** After a closing the question was gone, with no word. And after the asker and the leader had restarted, three

@@ -1,5 +1,7 @@
 # After a failed sync, the log and `enrol` trusted what memory held
 
+Area: storage. Status: fixed.
+
 **Found by** the last tester of the operator's tools, on a real ext4 whose writes failed for some seconds.
 
 **How it showed.** The peer said that its log had recovered. After a reboot four visits were gone, and `muster log` exited with 50. A rerun

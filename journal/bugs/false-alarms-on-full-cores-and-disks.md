@@ -1,5 +1,7 @@
 # The check from outside raised false alarms on a full disk and on full cores
 
+Area: testing. Status: fixed.
+
 **Found by** [the check with real processes](../promise-check.md) at `e731f00f` (the disk), and by a tester who ran
 `checks/outside large` at `9401114c` on six busy cores, with seeds 12032 and 12033 (647 and 64 alarms of secrecy, and 8 of the log).
 The records show no breach, and the program is unchanged. The gaps of those runs are real, and stay a known issue.

@@ -1,5 +1,7 @@
 # One false answer kept a member out for good
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** A cut-off member was answered `Stale`, from the last view that can be numbered, by a device whose expulsion it had

@@ -1,5 +1,7 @@
 # One false chain stalled a peer for two seconds
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** An expelled member sent an unasked chain of 1,400 views among keys of its own. Every certificate holds, and each was

@@ -1,5 +1,7 @@
 # A false notice moved the page under a tap, and failed CI
 
+Area: screens. Status: fixed.
+
 **Found by** CI, once: the QR code stayed hidden after Invite, in `room.test.js`. A tester (a model) saw the notice after a restart.
 
 **Cause.** A probe logged each change of the page. In five runs of five, a call's start showed "Cannot use the microphone: none is there" for 300 to 600 ms, while the page was still taking up the sound.

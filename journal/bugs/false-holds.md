@@ -1,5 +1,7 @@
 # Talkers were held for no reason
 
+Area: transport. Status: fixed.
+
 **Found by** the endurance review (stalls), and the fault search (longer routes).
 
 **How it showed.** Six half-second stalls muted a call of five for 28 s, with no radio. A longer, lossy route held

@@ -1,5 +1,7 @@
 # A false successor bore an id that its follower once knew
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search: seed 100000091000569 broke `one_view`, in 0.7.0 too. **Mended.**
 
 **How it showed.** Peer 2 chose views 4 and 5 of a branch, hung up, and joined a relative, which was then cut off. A thief with a leaver's disk offered the first branch, with a view 4 of its own making. Peer 2 took that on trust.

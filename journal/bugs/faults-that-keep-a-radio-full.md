@@ -1,5 +1,7 @@
 # Four ways in which a large camp kept its own radio full
 
+Area: transport. Status: partly fixed.
+
 **Found by** playing the shared scenarios on new seeds. `radio_storm` broke promise 5 on 3 seeds of 8. On seed 7002, `shared_radio` filled its air for the last 25 s, with gaps of 11 s.
 A scratch build named the frames in each datagram.
 

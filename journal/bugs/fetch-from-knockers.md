@@ -1,5 +1,7 @@
 # A newcomer asked other newcomers for the chain
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search: seed 1000000002610.
 
 **How it showed.** A newcomer's guide hung up, and the one member who stayed seated it. It never learnt of that view, so the call of two seated nobody for 17 s, until the run ended.

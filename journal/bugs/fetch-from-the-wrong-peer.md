@@ -1,5 +1,7 @@
 # A laggard asked only newcomers for the view that seated it
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search: seed 97011566.
 
 **How it showed.** A call of two stayed frozen, though one held its seat and the other could break the tie.

@@ -1,5 +1,7 @@
 # A peer whose file had been updated could start nothing
 
+Area: storage. Status: fixed.
+
 **Found by** three testers (models), with real processes.
 
 **How it showed.** After the program's file was replaced, End shift ended the peer with *No such file or directory*, and a handset that took a card never came back. By reading, no code could be scanned and no keyer restarted.

@@ -1,5 +1,7 @@
 # A first phase waited for a dead member, though it had its quorum
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search, at seed 160000518.
 
 **How it showed.** No view came for 8 s, and a newcomer waited for 17 s.

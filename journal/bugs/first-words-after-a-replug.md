@@ -1,5 +1,7 @@
 # The first 2 s after a replug were played to nobody
 
+Area: voice. Status: fixed.
+
 **Found by** a tester (a model), with a real PulseAudio.
 
 **How it showed.** The card went and came back while the channel was quiet. Of the next 3 s of talk, 1.06 s were heard.

@@ -1,5 +1,7 @@
 # Five failing seeds that were the lab's own
 
+Area: testing. Status: fixed.
+
 Each had been read as the lab's fault by one model, and was replayed here by another. The product is unchanged for all five. [changed-tests.md](../changed-tests.md) has the sabotage for each.
 
 | Seed or scenario | What the replay shows | The lab's mistake |

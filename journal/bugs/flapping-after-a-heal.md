@@ -1,5 +1,7 @@
 # A call flapped between Live and CutOff twice a second
 
+Area: membership. Status: fixed.
+
 **Found by** the tester of the core, with real processes.
 
 **How it showed.** One of three had regrouped, and one had restarted. After the heal the third flapped for 15 s, and `regroup` could fail with "the call still has its majority".

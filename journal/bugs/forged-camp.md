@@ -1,5 +1,7 @@
 # A forged label joined two radios into one camp
 
+Area: transport. Status: fixed.
+
 **Found by** the tracing of the search's failures.
 
 **Seen.** Ten people on two radios restart while an expelled member multicasts. Afterwards each radio multicasts to

@@ -1,5 +1,7 @@
 # A hang-up, a merge or a restart forgot whom to keep out
 
+Area: secrecy. Status: fixed.
+
 **Found by** three testers (models), with real processes.
 
 | How it showed | Cause | Test, in `crates/lab/tests/channels/bars.rs` |

@@ -1,5 +1,7 @@
 # A short stall made the form date others' talk too early
 
+Area: log. Status: fixed.
+
 **Found by** a developer (a model), with a tester's random script on a new seed.
 
 **How it showed.** One of four stood still for 2 s while three talked. The rows around that were up to 2 s early, and out of order.

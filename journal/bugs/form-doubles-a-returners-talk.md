@@ -1,5 +1,7 @@
 # The form listed a returner's first talk twice
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), in random runs of four real processes: 3 pairs in 229 rows. Its directed script did not show it.
 
 **How it showed.** A device came back from a stall and spoke at once. `ics309` had one row from its log and one from the others', with a remark that they might be copies.

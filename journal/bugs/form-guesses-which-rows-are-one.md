@@ -1,5 +1,7 @@
 # The ICS 309 dropped, doubled and moved rows
 
+Area: log. Status: fixed.
+
 **Found by** testers (models), with real processes.
 
 **How it showed.** Two doses stood as one, and one as two. Adding a log took five of six transmissions off the form. A right clock was "corrected", and an hour's correction had no remark.

@@ -1,5 +1,7 @@
 # The form trusted the wrong copy
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A cancel stood twice. A text stood after its answer. A `cp -r` moved rows by an hour. Links led to files that a full disk never took.

@@ -1,5 +1,7 @@
 # The form trusted clocks that it had not checked
 
+Area: log. Status: fixed.
+
 **Found by** testers (models). The first was a lead from reading, which another then showed with real processes, as it did the rest.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # `Peer::speak` took a frame that it could not send
 
+Area: voice. Status: fixed.
+
 **Found by** the review of endurance.
 
 A frame of 1,001 bytes gave `Ok`, and nobody heard it: the sealer refused it, and had no way to say so. `speak` now checks first, and

@@ -1,5 +1,7 @@
 # Frames played seconds late, and an urgent press that raised no alarm
 
+Area: voice. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **How they showed.** A listener whose requests for a drawn key were lost for 20 s then played frames 20 s old, after a further gap

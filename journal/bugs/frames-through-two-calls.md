@@ -1,5 +1,7 @@
 # A frame played twice, and a restarted speaker was not played at all
 
+Area: voice. Status: fixed.
+
 **Found by** the review of secrecy and the guards, and the check from outside.
 
 **How they showed.** During a move a frame comes through two calls. A copy that the network held for over 3 s was played again. And a member

@@ -1,5 +1,7 @@
 # Frames that waited for a key reached a device that was barred meanwhile
 
+Area: secrecy. Status: fixed.
+
 **Found by** the fault search, as a break of `secrecy`.
 
 **How it showed.** A member who had missed an expulsion was in a call with the expelled device. Three frames waited for that call's key. The member then learnt of the bar from the original, the key came 30 ms later, and the frames went out.

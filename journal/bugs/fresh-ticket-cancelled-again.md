@@ -1,5 +1,7 @@
 # A ticket from after a revocation was cancelled too
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes. It came with `6b13781e`. That a revoked leader drew the next secret was found by reading.
 
 **How it showed.** In a call of mostly guests, each card holder who joined later cancelled the new ticket. `invite` straight after `notice` printed one that was about to be cancelled.

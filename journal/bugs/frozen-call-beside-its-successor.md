@@ -1,5 +1,7 @@
 # On a channel, a ticket left the frozen call beside the live one
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester of the core, with real processes.
 
 **How it showed.** A member of a frozen call on a channel used `join TICKET --add` for its successor. It got a seat there, and kept the frozen

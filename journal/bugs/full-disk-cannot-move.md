@@ -1,5 +1,7 @@
 # A member with a full disk lost its audio when its call moved
 
+Area: membership. Status: fixed.
+
 **Found by** a tester, with real processes on a full `tmpfs`.
 
 **How it showed.** It talked on through any number of views. But after a closing, a merge, the others' regroup or its own restart it was off

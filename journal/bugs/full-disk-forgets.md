@@ -1,5 +1,7 @@
 # A full disk forgot a bar and a `leave`
 
+Area: storage. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** On a full tmpfs, a member voted somebody out and left the channel. `leave` said "Staying out".

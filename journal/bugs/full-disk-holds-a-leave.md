@@ -1,5 +1,7 @@
 # Beside a full disk, whoever hung up could not come back
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search, once it left disks full.
 
 **How it showed.** In a call of three with one full disk, a member hung up and asked to join again. It stayed silent for good, and was told nothing.

@@ -1,5 +1,7 @@
 # One full disk in a call of three kept every newcomer out
 
+Area: membership. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** A newcomer stayed joining for good, with no refusal. The last release seated it at once.

@@ -1,5 +1,7 @@
 # A healthy call froze itself by seating returners whose disks were full
 
+Area: membership. Status: fixed.
+
 **Found by** the tester of the core, with real processes. The second release does it too.
 
 **How it showed.** Two members voted two dropped ones back in, unasked, and were cut off until a disk was freed or somebody regrouped. One full disk did it to a call of one.

@@ -1,5 +1,7 @@
 # A member whose disk filled up went on showing its last saved list
 
+Area: membership. Status: fixed.
+
 **Found by** the third tester of the core.
 
 **How it showed.** `status` lacked newcomers, `expel` could not name them, and `invite --cancel` failed with 13 though it was

@@ -1,5 +1,7 @@
 # A seat that could not vote counted toward the quorum
 
+Area: membership. Status: fixed.
+
 **Found by** the review of closings, regroups and merges.
 
 **How it showed.** One full disk in a call of two left newcomers joining for ever, with no refusal, while

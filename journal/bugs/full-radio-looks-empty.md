@@ -1,5 +1,7 @@
 # A radio that stayed full came to look empty
 
+Area: transport. Status: partly fixed.
+
 **Found by** a trial while [the budget](tries-without-a-budget.md) was built. Traced by naming every packet on the simulated air, and printing what each talker believed.
 
 **How it showed.** Twenty join at once and all talk, ten of them on one Wi-Fi. They fit two thirds of its air, but offered it 150% for as long as the run

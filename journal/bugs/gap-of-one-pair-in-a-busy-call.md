@@ -1,5 +1,7 @@
 # A returner stayed on a relay that it did not need, and the relay left
 
+Area: transport. Status: fixed.
+
 **Found by** simulating a smaller `busy_call`: 24 members, five talkers and three changes a second, on 24 seeds. Real runs of `busy_call` had twice shown a gap of
 740 or 800 ms for one pair. Their records were not traced, so it is likely and not shown that they had this cause.
 

@@ -1,5 +1,7 @@
 # Channels of 50 and 60 who all talk had gaps on a few shared cores
 
+Area: speed. Status: partly fixed.
+
 **Found by** [the check from outside](../promise-check.md), which runs every peer as a process on one machine.
 
 **Cause.** A lack of CPU, as far as anything shows. The longest gap among 60 on a channel follows the cores that the peers had:

@@ -1,5 +1,7 @@
 # The checker demanded two kinds of audio that must not be sent
 
+Area: testing. Status: fixed.
+
 **Found by** the fault search (seeds 131001015 and 131006004), and by `bar_while_frames_wait` after a change of timing.
 
 - A person hung up and asked to come back, and the leave was voted all the same. The checker took that device for one who stays, while it had no seat.

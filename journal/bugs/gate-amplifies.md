@@ -1,5 +1,7 @@
 # A channel's gate sent back more than it was sent
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** 90,600 replayed bytes, from forged addresses, drew 162,200.

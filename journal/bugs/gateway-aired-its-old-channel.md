@@ -1,5 +1,7 @@
 # After a crash a gateway played its earlier channel into the radio
 
+Area: equipment. Status: fixed.
+
 **Found by** a trial with real processes.
 
 **How it showed.** A gateway on MED-1 lost power, and was started with `join SAR-1` on another radio. All 5 s of a message on MED-1 went into that radio.

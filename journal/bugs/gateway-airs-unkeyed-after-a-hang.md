@@ -1,5 +1,7 @@
 # A gateway played talk to an unkeyed radio after a hang
 
+Area: equipment. Status: fixed.
+
 **Found by** the check from outside, in `keyed_radio`: in its one run at `fd6b2eea`, and one of six at `02ea9608`.
 
 **How it showed.** The gateway was stopped for over a second, and its keyer let go, as it should. As it woke it gave the radio about 0.2 s of talk at once, before the key was down again.

@@ -1,5 +1,7 @@
 # A gateway timed out on its own backlog
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** After 15 s of a busy frequency, five presses of 4 s were aired as one, met `--timeout 20`, and lost their end.

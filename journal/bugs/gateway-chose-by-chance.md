@@ -1,5 +1,7 @@
 # After a crash a gateway sent into a call that it had only listened to
 
+Area: equipment. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 **How it showed.** A gateway in two calls was killed and started with a bare `join`. In 5 tries of 10 the other call heard the

@@ -1,5 +1,7 @@
 # A gateway whose source paused went deaf
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** The receiver's pipe was written only while its squelch was open. Once `--timeout` had passed since the first transmission, the gateway said `stuck_open`, and passed on no other.

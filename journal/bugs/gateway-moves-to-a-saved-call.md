@@ -1,5 +1,7 @@
 # A gateway played its sound into a call that nobody had chosen
 
+Area: equipment. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** A gateway had crashed in one call. It was started with a ticket for another and `--mic message.wav`, and was

@@ -1,5 +1,7 @@
 # A gateway sent two frames, and then nothing for good
 
+Area: equipment. Status: fixed.
+
 **Found by** a failing test, while other faults were mended.
 
 **How it showed.** On a busy machine, a gateway that joined a channel with `--mic -` was heard for one to three frames, and never

@@ -1,5 +1,7 @@
 # A successor gave way to a liar, without end
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search. It was the commonest break of `progress` on links with no radio or cap.
 
 **How it showed.** A call of one refused every newcomer as `CutOff` for 13 s or more. Two successors in reach of each other never merged.

@@ -1,5 +1,7 @@
 # A channel never opened again, if somebody came on as its last members hung up
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester of the core, with real processes. The release did not have it.
 
 **How it showed.** No call and no record was left, yet everybody who came was told of a cut-off call.

@@ -1,5 +1,7 @@
 # An alarm at a signer who went back to its channel's call
 
+Area: testing. Status: fixed.
+
 **The checker's fault, by reading, and mended there.** It was judged by a model that wrote neither side.
 
 **How it showed.** Seed 1000770001087 broke `minority`, on a build with changes for thin links that this release lacks. It holds here.

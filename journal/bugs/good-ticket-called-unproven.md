@@ -1,5 +1,7 @@
 # A good ticket was refused while its issuer stalled
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Fourteen joined a call of 36 with the founder's first ticket, and the founder stalled for a few seconds. In 3 runs of 7, some exited with 11.

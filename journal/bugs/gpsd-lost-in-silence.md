@@ -1,5 +1,7 @@
 # gpsd was lost in silence
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model).
 
 | How it showed | Cause | Fix |

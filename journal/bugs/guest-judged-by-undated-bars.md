@@ -1,5 +1,7 @@
 # A guest shut out another guest, by bars whose dates it had lost
 
+Area: secrecy. Status: fixed.
+
 **Found by** the fault search, on seed 100000001000406. It came with [an earlier fix](guests-line-was-lost.md), and was never released.
 
 **How it showed.** A guest from before a bar heard everybody but one newer guest, for good.

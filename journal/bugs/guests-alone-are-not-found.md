@@ -1,5 +1,7 @@
 # Guests alone are not found
 
+Area: organisation. Status: open.
+
 **Found by** the fault search, once it drew guests: seeds 100000000000024, 100000000000108 and 100000000000144. **It is mended in part.**
 
 **How it shows.** A channel's call has only guests left. A card holder who comes on the channel is told that there is no call, or opens another, and the two stay apart.

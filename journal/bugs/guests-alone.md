@@ -1,5 +1,7 @@
 # A channel's guest who had regrouped stayed alone for good
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester of the operator's tools, with real processes. The release has it too, and so did a guest's call after an upgrade from 0.1.0.
 
 **Cause.** Guests follow where card holders lead, and card holders give way only to card holders. So a call of guests alone moved nowhere, and nobody was told.

@@ -1,5 +1,7 @@
 # Guests knew only of the revoked devices that their call listed
 
+Area: secrecy. Status: fixed.
+
 **Found by** a developer (a model), with two marked tests.
 
 **How it showed.** A revoked device that a guest let in heard the guests until a card holder's warning came. And if it had hung up before a blackout, and only a later member had its notice,

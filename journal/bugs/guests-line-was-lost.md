@@ -1,5 +1,7 @@
 # The expelled's guests heard, once their line was broken
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model) with real processes, and a developer (a model) by reading.
 
 **How it showed.** A guest of an expelled device heard the bar's holder if it returned on its own guest's ticket, if its host had left, or if the call no longer listed the expelled.

@@ -1,5 +1,7 @@
 # A guest's junk displaced what was under way
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of endurance.
 
 **Seen.** With 200 empty rolls a second, an expelled member kept a call of 12 from closing. Its false certificate also pushed

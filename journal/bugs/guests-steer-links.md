@@ -1,5 +1,7 @@
 # A former member's link steered the whole device
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** An expelled member keeps a guest's link by knocking, so that it can learn its fate. On it, it could:

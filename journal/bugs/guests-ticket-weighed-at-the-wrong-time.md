@@ -1,5 +1,7 @@
 # A guest's new ticket was weighed too early, or not at all
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes. Both are gaps in [an earlier fix](seated-guest-and-a-new-ticket.md), and the second came with it.
 
 | How it showed | Cause |

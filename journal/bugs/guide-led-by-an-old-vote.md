@@ -1,5 +1,7 @@
 # A guide who regrouped took others along by an old vote
 
+Area: merging. Status: fixed.
+
 **Found by** the scenario of seed 44000017332, played with seed 2. It broke `minority`, and truly: somebody moved who had done nothing.
 
 **How it showed.** A branch voted to merge, and the merge came to nothing. Its guide came back with an empty disk. Eight seconds after the vote the branch froze, and the guide regrouped. Another member followed at once, unasked.

@@ -1,5 +1,7 @@
 # Half of a call fetched the rest past their own bar
 
+Area: secrecy. Status: partly fixed.
+
 **Found by** a tester (a model), with real processes, a quarter of an hour after the fix that brought it. 0.6.0 does the same by another way.
 
 **How it showed.** Six split in halves, and both regrouped. One half expelled a member of the other. At the heal the other half was moved in, in 4 runs of 9, and in two that member stayed expelled, on three yeses of six.

@@ -1,5 +1,7 @@
 # The gateway misread two kinds of Hamlib's keys
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), who held the code against what it talks to.
 
 **How it showed.** A stand-in for a Kenwood TS-590 was keyed with `TX`, which airs its front microphone and not the call. A working CM108 key was reported as failed every few seconds.

@@ -1,5 +1,7 @@
 # A failed change of card had already deleted the calls, and a failed End shift kept the card
 
+Area: storage. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** `init --replace` could not write the new card and exited with 23. The home was still the old holder's, but her call and her standing alert were gone.

@@ -1,5 +1,7 @@
 # A handset's End shift was lost after its laptop's power cut
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), on the page in Chromium.
 
 **How it showed.** The phone was back on the air. End shift was confirmed, and nothing came of it or was said.

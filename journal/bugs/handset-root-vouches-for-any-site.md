@@ -1,5 +1,7 @@
 # A lost laptop could pass for any site to an Android phone
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), who read Chromium's source. No phone was tried.
 
 **Cause.** The limit to one name stood only in the root, whose key the laptop kept. Chromium's `TrustStoreAndroid` adds a user's roots with `AddTrustAnchor`, which does not enforce a root's constraints.

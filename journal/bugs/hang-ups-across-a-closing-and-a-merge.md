@@ -1,5 +1,7 @@
 # After a closing, a merge could not tell which came first: a hang-up, or a seat
 
+Area: merging. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 | How it showed | Test, in `crates/lab/tests/secrecy/answers/leavers.rs` |

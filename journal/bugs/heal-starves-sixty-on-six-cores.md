@@ -1,5 +1,7 @@
 # The heal of 33/27 starves sixty talkers on six cores
 
+Area: speed. Status: partly fixed.
+
 Still open. **Found by** the timing of 0.6.0's fixes, where it looked like a regression.
 
 **It is none.** On six cores of a busy virtual machine (Xeon, 2.8 GHz), `muster lab run scenarios/split_33_27.toml` gave these longest gaps, in turn:

@@ -1,5 +1,7 @@
 # A seat that would never vote again was kept, because its device was heard
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search (seeds 97017051 and 130016377), and by `bar_known_to_one` on new luck.
 
 A leave or a join waits if the list after it would have no majority in touch. The silent are then dropped, but these two were not silent.

@@ -1,5 +1,7 @@
 # *Heard by* fell to 0 long after a short outage
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), with real processes. It came of the fix in [losses-outside-the-network-go-untold.md](losses-outside-the-network-go-untold.md).
 
 **How it showed.** Half a second was lost early in a long press. Ten seconds later the button said "Nobody hears you" for 2 s, while all heard.

@@ -1,5 +1,7 @@
 # A peer closed a past list, and was heard by people whom it did not show
 
+Area: secrecy. Status: fixed.
+
 **Found by** the check from outside.
 
 **How it showed.** Two real processes came back with disks from when they were the whole channel. One showed a cut-off call

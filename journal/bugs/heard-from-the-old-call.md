@@ -1,5 +1,7 @@
 # After a regroup, those heard from the old call were not shown, and were logged as strangers
 
+Area: screens. Status: fixed.
+
 **Found by** the tester of the clients and the tester of the operator's tools.
 
 **How it showed.** The screens said "Nobody is speaking" while such a voice played. The log filed it under the new call, as a guest with no

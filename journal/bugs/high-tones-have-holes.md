@@ -1,5 +1,7 @@
 # Noisy tones above 3 kHz had holes
 
+Area: voice. Status: fixed.
+
 **Found by** [the study of tones](../tones.md), which left them untraced.
 
 **How it showed.** Six of 528 runs, at 3,183 and 3,260 Hz, had 10 ms that were 15 dB down. A tone of 3,400 Hz turned out to be 20 dB down throughout.

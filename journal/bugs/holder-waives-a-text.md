@@ -1,5 +1,7 @@
 # A text was overtaken on a holder's word
 
+Area: messages. Status: fixed.
+
 **Found by** the search, on [seed 1000111001288](../eighth-release-search.md#with-deputies-and-orders): two who had hung up and come back were shown one author's texts out of order.
 
 **Cause.** A text names the one that each reader must have first. A reader who lacks that asks the giver, and stops waiting if it is told that the text is gone. Any holder said so if it might not pass that text on.

@@ -1,5 +1,7 @@
 # A member whose disk hung never got through a merge
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A minute after her call had merged she was still cut off. The winner seated her and recorded her leave every 16 s.

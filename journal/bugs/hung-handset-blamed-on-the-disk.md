@@ -1,5 +1,7 @@
 # A laptop exited with 23 if a handset had hung
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** It said that its disk had not answered, and left the handset's process behind.

@@ -1,5 +1,7 @@
 # Removing a stopped handset never ended
 
+Area: equipment. Status: fixed.
+
 **Found by** a developer (a model).
 
 **How it showed.** It had not ended after 45 s.

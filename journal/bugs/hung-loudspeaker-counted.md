@@ -1,5 +1,7 @@
 # A loudspeaker that had hung counted as hearing
 
+Area: screens. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 **How it showed.** ALSA's default device stopped taking sound, and 13 s later the talker still had *Heard by 1*. `--speaker FIFO`

@@ -1,5 +1,7 @@
 # A page that hung kept the system's microphone on the air
 
+Area: screens. Status: fixed.
+
 **Found by** the third tester of the clients.
 
 **How it showed.** The browser stalled with the button down. The person let go, and 8 s of the room went out through the sound

@@ -1,5 +1,7 @@
 # A gateway whose reader had hung counted as hearing
 
+Area: equipment. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** With `--speaker - | aplay` and `aplay` stopped, talkers were still told "Heard by 1 of 1", and the gateway reported nothing.

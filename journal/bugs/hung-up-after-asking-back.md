@@ -1,5 +1,7 @@
 # A device hung up by itself, after its person had asked to come back
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search: seed 181026960.
 
 **How it showed.** A newcomer to a channel hung up, asked again and was cut off. After the heal it showed Leaving, and was off the channel for over 10 s. Where the call had

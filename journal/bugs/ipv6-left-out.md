@@ -1,5 +1,7 @@
 # Names and tickets left out IPv6
 
+Area: networks. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A device with only IPv6 never reached a name that had an IPv4 address too, and `doctor` blamed the firewall. Nor could it use a fresh ticket whose issuer had both versions, a second interface and company.

@@ -1,5 +1,7 @@
 # A ticket named its issuer by the start of its key
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** From reading. Whoever has a key with the same first seven bytes passes for the issuer, who may lead a newcomer to

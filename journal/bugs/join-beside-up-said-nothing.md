@@ -1,5 +1,7 @@
 # Beside `up`, `join` waited without a word
 
+Area: screens. Status: fixed.
+
 **Found by** a tester of the clients, in a random run of real processes.
 
 **How it showed.** `up` had waited on an empty or frozen channel for some seconds. `muster join MED`, or `join` with the frozen call's ticket, then printed nothing,

@@ -1,5 +1,7 @@
 # A join during a leave left a seat that was deaf
 
+Area: membership. Status: fixed.
+
 **Found by** the tester of the clients and the tester of the core.
 
 **How it showed.** `join MED` soon after `leave MED` succeeded, and talkers counted the device. But it played nothing, and 2.7 s later said

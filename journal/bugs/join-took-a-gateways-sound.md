@@ -1,5 +1,7 @@
 # `join --add` took a gateway's sound off its channel
 
+Area: equipment. Status: fixed.
+
 **Found by** the third tester of the clients.
 
 **How it showed.** Beside `up --mic -`, the radio's sound went to the new call, or nowhere if that refused the ticket.

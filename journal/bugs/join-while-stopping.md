@@ -1,5 +1,7 @@
 # A peer that was stopping took a join
 
+Area: screens. Status: fixed.
+
 **Found by** the tester who tried to break the fixes of stuck calls.
 
 **How it showed.** `join --add` just after Ctrl-C was confirmed. The peer was live for 15 s, and then exited with 23 and blamed a

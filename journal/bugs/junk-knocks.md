@@ -1,5 +1,7 @@
 # Junk cost a handshake for each gate
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** Junk that began like a knock took 80 µs at 13 gates, which a long name has. So 45 Mbit/s of it would

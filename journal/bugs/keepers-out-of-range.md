@@ -1,5 +1,7 @@
 # The chain was lost because its keepers were once out of range
 
+Area: membership. Status: fixed.
+
 **Found by** the review of closings, regroups and merges.
 
 **How it showed.** The three keepers were away for 5 s, came back, and later hung up 20 s apart. A member who was cut off all along could then not return unaided.

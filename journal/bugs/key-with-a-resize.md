@@ -1,5 +1,7 @@
 # A key that came together with a resize was not read
 
+Area: screens. Status: fixed.
+
 **Found by** the last tester of the screens.
 
 **How it showed.** In 27 of 72 tries, Ctrl-C did nothing until the next key.

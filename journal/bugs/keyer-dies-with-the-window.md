@@ -1,5 +1,7 @@
 # On Windows, closing the gateway's window left the radio keyed
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), from reading only.
 
 **How it showed.** It was not run.

@@ -1,5 +1,7 @@
 # In the terminal, an urgent press cast a yes on a vote that was never shown
 
+Area: screens. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** Di had the invitation on her screen, which hid a vote to expel Cy. She typed `u` `y`. The first key only closed the

@@ -1,5 +1,7 @@
 # A stalled terminal still took keys for help for a paste
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), after the first fix. `uyey` in a stall of 1.5 s raised nothing, and nor did `eyuy` or `ouy` in one of 3 s.
 
 **Cause.** That fix knew only `ey`, and only after a stall long enough to count as a sleep.

@@ -1,5 +1,7 @@
 # Keys that came together acted on the screen from before them
 
+Area: screens. Status: fixed.
+
 **Found by** the last tester of the screens.
 
 **How it showed.** After a stall of 1 s, `Tab h y` left the wrong channel, `Tab u y` made the urgent press there, and `o o` left the

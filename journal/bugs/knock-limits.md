@@ -1,5 +1,7 @@
 # One host starved all knocks
 
+Area: transport. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** A recorded knock, replayed 10,000 times a second from many ports, let 4 of 100 other hosts' first knocks pass.

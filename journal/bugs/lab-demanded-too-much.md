@@ -1,5 +1,7 @@
 # Faults of the lab that looked like stuck calls
 
+Area: testing. Status: fixed.
+
 **Found by** tracing the search's failures, and `split_and_restart`.
 
 | Showed in | Cause | Change |

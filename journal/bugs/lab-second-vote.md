@@ -1,5 +1,7 @@
 # Open: a speaker is silent while its verdict is put to the people again
 
+Area: merging. Status: fixed.
+
 **Found by** `stuck::newcomers_have_no_view`, on seed 3.
 
 **How it showed.** Peers 1 and 4 missed 1.3 s of peer 3, which had a seat and a quorum.

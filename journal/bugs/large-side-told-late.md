@@ -1,5 +1,7 @@
 # A large frozen side learnt late of somebody who was kept out
 
+Area: merging. Status: fixed.
+
 **Found by** the tests of `split_and_restart`, whose longest silence grew to 3,080 ms, against a bound of 3,000.
 
 **Cause.** Of 26 members, few meet the one who has restarted. The rest learnt of it from the hub's next bulletin, 0.5 s after the restart. The lab's people act once a second, so they follow a Regroup 2 s after being told, and seating them all takes 0.6 s more.

@@ -1,5 +1,7 @@
 # The only member whom all could reach was the last to found
 
+Area: membership. Status: fixed.
+
 **Found by** `only_an_early_leaver_stays_put` in `found`, on one seed of 24, after changes of timing.
 
 **How it showed.** Five of six changed address, and three restarted. All found the sixth, but not all found each other. The closing came after 10.3 s.

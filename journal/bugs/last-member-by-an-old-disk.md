@@ -1,5 +1,7 @@
 # A leaver on an old disk took itself for the last member
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search: seed 7710000003528.
 
 **How it showed.** One of a call of two came back on an old disk and hung up. The other was frozen until somebody regrouped.

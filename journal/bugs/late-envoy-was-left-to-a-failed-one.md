@@ -1,5 +1,7 @@
 # A listener in direct reach was left to an envoy that had gone
 
+Area: transport. Status: partly fixed.
+
 **Found by** `lab_dropped_follow_a_closing` on its own seed, when four more bytes in a view had dealt it new luck: a gap of 880 ms as a split began.
 
 **How it showed.** A talker served a camp of two through envoys. The split took one, who went behind a guessed relay that had gone too. The other lost one bundle by chance.

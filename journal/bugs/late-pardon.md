@@ -1,5 +1,7 @@
 # An earlier refusal lifted a later bar
 
+Area: secrecy. Status: fixed.
+
 **Found by** the fault search, as an alarm of secrecy on seed 1000002004742.
 
 **How it showed.** Three of four voted a member out, who regrouped before any view said so. A voter followed it, and a newcomer refused the bar there.

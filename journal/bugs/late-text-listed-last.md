@@ -1,5 +1,7 @@
 # A late text was listed last, if the call had moved
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A sender's disk lost a text whose only holder was off. The call closed, and the sender wrote another. When the first came, it was listed after the second.

@@ -1,5 +1,7 @@
 # A leader that heard only in bursts kept its place, and joins waited
 
+Area: membership. Status: fixed.
+
 **Found by** a tester of the core, with real processes. The second release has it too.
 
 **How it shows.** In a call of three on links of 50 ms, all that is sent to the leader is lost for 0.9 s in every 0.95. The others and a newcomer have clean links. Of 24 joins, 11 took over 10 s,

@@ -1,5 +1,7 @@
 # A leader without the plan blocked tickets and merges
 
+Area: organisation. Status: partly fixed.
+
 **Found by** [the search with deputies](../deputies.md#what-went-wrong). Seeds 4211 and 4269 are the same fault as 2369: in each, the leader is one that ignores deeds.
 
 **Cause.** The leader draws each new ticket, and only the one who draws it can say that it is kept from an excluded device. A leader that does not know cannot. So the others cancel ticket after ticket, give out none, and no call can merge into theirs.

@@ -1,5 +1,7 @@
 # A leave was pursued for 2.5 s after its person had asked again
 
+Area: membership. Status: fixed.
+
 **Found by** `six_regroups_at_once`, outside its mark. Three changes of timing each failed another seed, always for peer 1, who hangs up and asks again 33 ms later.
 
 **How it showed.** On a full radio that peer waited over 10 s for a seat. Twice it had taken its leave back, and then lost the seat to it after all.

@@ -1,5 +1,7 @@
 # A confirmed `leave` was undone by a restart
 
+Area: storage. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** With a full disk and the others out of reach, `leave MED` gave status 0. The next `up` took a seat there again.

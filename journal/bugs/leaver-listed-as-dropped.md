@@ -1,5 +1,7 @@
 # Somebody who had hung up came back on a cancelled ticket
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A call splits, and the minority regroups. Xan hangs up among the majority, whose last member later follows the regroup and cancels the tickets.

@@ -1,5 +1,7 @@
 # Somebody who had hung up was on every roll call as missing
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), in the record of a random round with real processes. It took a regroup there, but a dead spot or a crash is enough.
 
 **How it showed.** One member was away. Another hung up, and a blackout closed the call. When the first came back, everybody's roll calls listed the leaver as missing, for good.

@@ -1,5 +1,7 @@
 # Whoever hung up a rung call could go on leaving it long after
 
+Area: organisation. Status: fixed.
+
 **Found by** a test of ringing under loss, when a change of timing dealt it new luck.
 
 **How it showed.** The other end had recorded the leave and gone, 385 ms after it. The leaver was still leaving 10 s later.

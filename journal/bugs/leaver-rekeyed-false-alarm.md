@@ -1,5 +1,7 @@
 # The checker took a leaver's new key for a seat that nobody had asked for
 
+Area: testing. Status: fixed.
+
 **Found by** `lab_seconds_from_both_sides` on seed 1, once a fix had changed its course.
 
 **How it showed.** Peer 4 asked to join a call of one, was seated just as its host died, and hung up. Ten seconds later the host

@@ -1,5 +1,7 @@
 # A leaver returned on a cancelled ticket after its only witness had restarted
 
+Area: secrecy. Status: fixed.
+
 **Found by** a developer (a model), with a marked test.
 
 **How it showed.** Somebody hung up on one side of a split. The one who saw that restarted while following the other side's regroup, which went on listing the leaver as dropped.

@@ -1,5 +1,7 @@
 # A member was led back to a closed call, and lost their Regroup
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search: seed 7730000020732.
 
 **How it showed.** Somebody hung up in a frozen call and asked again. They went to and fro between two doors, and `regroup` was refused.

@@ -1,5 +1,7 @@
 # A newcomer was led to and fro between two calls of one member
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search, at seed 160001803.
 
 **How it showed.** A newcomer with a successor's ticket moved to the original and back, ten times in 4 s. The successor had seated it, and froze.

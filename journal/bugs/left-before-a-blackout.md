@@ -1,5 +1,7 @@
 # Who hung up just before a blackout was left outside the successor
 
+Area: merging. Status: fixed.
+
 **Found by** a tester of the core, in 3 of about 35 storms on channels.
 
 **How it showed.** A member hung up, and the power failed before it heard that this was recorded. It asked to join again while the call was still frozen. The call then closed and went on, but it was only

@@ -1,5 +1,7 @@
 # Three ways to be left outside a call that worked
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search. The last two are among the seeds that the review of wide links had left unexplained.
 
 | How it showed | Cause | Fix | Test in `found` |

@@ -1,5 +1,7 @@
 # A newcomer heard what had waited in a gateway's named pipe
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester of the command line, with real processes.
 
 **How it showed.** A gateway crashed, its source wrote on, somebody joined, and the gateway was started again on the same FIFO.

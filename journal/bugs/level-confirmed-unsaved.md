@@ -1,5 +1,7 @@
 # `listen --unmute` was confirmed before it was saved
 
+Area: storage. Status: fixed.
+
 **Found by** a tester (a model). The power was cut just after it exited with 0, and the channel came back muted.
 
 **Cause.** Levels were saved at the next review, and the command did not wait.

@@ -1,5 +1,7 @@
 # A link went on repeating a text to somebody who had been expelled
 
+Area: secrecy. Status: fixed.
+
 **Found by** the check from outside, in `notes_and_the_expelled`, on 2 of 9 runs.
 
 **How it showed.** A member was expelled in a dead spot, and got the text that it had been owed 30 ms after the heal.

@@ -1,5 +1,7 @@
 # `--mic FIFO` played a newcomer all that was said before it joined
 
+Area: secrecy. Status: fixed.
+
 **Found by** the tester who tried to break the fixes of audio.
 
 **How it showed.** A live source wrote to a named pipe, whose path was given to `--mic`. A newcomer heard 2 s of tone from before

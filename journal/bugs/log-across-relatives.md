@@ -1,5 +1,7 @@
 # The log was wrong where a call had moved, or news came late
 
+Area: log. Status: fixed.
+
 **Found by** the last tester of the operator's tools.
 
 | How it showed | Cause | Fix |

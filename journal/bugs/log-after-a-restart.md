@@ -1,5 +1,7 @@
 # After a blackout, the log did not say where a call had gone
 
+Area: log. Status: fixed.
+
 **Found by** the last tester of the operator's tools. The second release has it too.
 
 **How it showed.** All restarted, and the call closed. No log had its `moved` or `ended` row, so nothing linked it to its successor.

@@ -1,5 +1,7 @@
 # The log dated old news as new
 
+Area: log. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 **How it showed.** A joiner's log said that the call was started at the moment of its own join. After a cut of 20 s, an expulsion

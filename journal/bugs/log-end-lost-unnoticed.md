@@ -1,5 +1,7 @@
 # A log that had lost its end passed as whole
 
+Area: log. Status: fixed.
+
 **Found by** the second tester of the operator's tools.
 
 **How it showed.** The only file of a log was zeroed long after its last sync. `muster log` said that nothing had been logged,

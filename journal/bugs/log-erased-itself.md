@@ -1,5 +1,7 @@
 # The log erased itself
 
+Area: log. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** A desk stayed up on 16 channels while 70 card holders came and went. The newest file was number 4

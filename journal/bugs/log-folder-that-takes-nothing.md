@@ -1,5 +1,7 @@
 # A log on a failed stick stopped a handover, and hid a loss
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** After End shift or a new card, `up` and `init` exited with 23. That was a regression: 0.4.0 passes. And with no inode left, rows were lost with no `lost` row.

@@ -1,5 +1,7 @@
 # The log recovered an alert, but not its cancel, and hid what else it had lost
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), who killed a peer whose disk was full.
 
 **How it showed.** Log and form had "ALERT raised", and no acknowledgement, cancel or talk. There was no `lost` row and no remark. From reading, the tester also saw that a recovered row took the id off a namesake.

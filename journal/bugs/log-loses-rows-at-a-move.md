@@ -1,5 +1,7 @@
 # An alert that came with a move had no row in the log
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), with seven real processes.
 
 **How it showed.** Three were dropped, and the others closed the call and raised an alert. The three followed and announced it. In 18 of 72 such arrivals the log had the cancel, and no `raised`.

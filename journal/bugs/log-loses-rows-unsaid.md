@@ -1,5 +1,7 @@
 # Rows left the log, and nobody was told
 
+Area: log. Status: fixed.
+
 **Found by** testers (models), with real processes, and by reading the manual.
 
 **How it showed.** Lines that waited for a full disk were lost if the log was moved to make room. 4 MB of views threw away a waiting alert. A crash took a text that had been counted as saved. Old texts went with their files.

@@ -1,5 +1,7 @@
 # A crash lost a talk in progress from the log
 
+Area: log. Status: fixed.
+
 **Found by** the trial of a deployment.
 
 **How it showed.** A device was killed after hearing 25 s of talk. Its log had none of it, where the manual said that 5 s are lost.

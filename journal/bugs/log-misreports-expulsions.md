@@ -1,5 +1,7 @@
 # The log misreported two kinds of expulsion
 
+Area: log. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** Dan was voted out of "ann's call" on two days, and the second vote was put down to the devices. And somebody

@@ -1,5 +1,7 @@
 # A log that was put in the trash went on being written there
 
+Area: log. Status: fixed.
+
 **Found by** the last tester of the operator's tools.
 
 **How it showed.** With `log/` renamed beside a running peer, later rows went into the moved file, and `muster log` exited with 50 for good.

@@ -1,5 +1,7 @@
 # A little damage hid the log, or ended it
 
+Area: log. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 | How it showed | Cause | Fix |

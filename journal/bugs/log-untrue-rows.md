@@ -1,5 +1,7 @@
 # The log said untrue things
 
+Area: log. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 | How it showed | Cause | Fix | Test |

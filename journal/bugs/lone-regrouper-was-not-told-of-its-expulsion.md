@@ -1,5 +1,7 @@
 # Somebody who had regrouped alone was never told that they were expelled
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes. 40 s after the heal the device was live in its call of one, in reach of all, and had said nothing.
 
 **Cause.** Its scout was shown the view that bars it, and ended. Nobody asks for a merge, so only the refusals that a ticket mends were told. The simulator hid this at first: for 15 s the old branch is kept, and its end is an event that no screen shows.

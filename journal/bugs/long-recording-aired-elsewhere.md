@@ -1,5 +1,7 @@
 # The end of a long recording was aired in another call
 
+Area: voice. Status: fixed.
+
 **Found by** a tester of the clients, with real processes.
 
 **How it showed.** A gateway was given a WAV of 75 s on `--mic -`, and after 2 s `talk` chose another call. That heard nothing for a minute, and then the last 13 s.

@@ -1,5 +1,7 @@
 # A longer route passed for a cap
 
+Area: transport. Status: fixed.
+
 **Found by** the fault search. Its scenario, `false_cap`, then passed on its nine seeds by luck, and failed on 11 of 40.
 
 **How it showed.** A talker's route grew 225 ms longer for a moment. It dropped its own frames for a second after that had ended.

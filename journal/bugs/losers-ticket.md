@@ -1,5 +1,7 @@
 # A ticket from the loser of a merge led nowhere
 
+Area: merging. Status: fixed.
+
 **Found by** the review of closings, regroups and merges.
 
 **How it showed.** Somebody who was invited to a successor, and came after it had merged back, was told for ever that nobody answers.

@@ -1,5 +1,7 @@
 # Words that were lost outside the network went untold
 
+Area: voice. Status: fixed.
+
 **Found by** a tester (a model), with real processes, on 0.6.0. A speaker was told only of frames that had not reached a listener's peer.
 
 | How it showed | Cause | Fix |

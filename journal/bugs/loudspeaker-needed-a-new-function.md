@@ -1,5 +1,7 @@
 # A loudspeaker needed one more of ALSA's functions
 
+Area: voice. Status: fixed.
+
 **Found by** an earlier tester's script, which plays six in a line with a stand-in for ALSA's library. `say` did not end within 60 s, in 4 runs of 4. The build from before [the cheaper wakes](../cold-wakes.md) passed 2 of 2.
 
 **Cause.** To write two blocks at once, a loudspeaker asks `snd_pcm_avail`, and did not open without it. The stand-in lacks that function. With it added there, `say` ended. The real library has it.

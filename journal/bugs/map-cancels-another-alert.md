@@ -1,5 +1,7 @@
 # A cancel on one channel took another channel's alert off the map
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Ann had separate alerts on two channels, and cancelled one. Every 10 s the map was told that her emergency was over, and then that it stood.

@@ -1,5 +1,7 @@
 # A restart or `position on` lost a cancel that waited for a map
 
+Area: messages. Status: fixed.
+
 **Found by** two testers (models), with real processes.
 
 **How it showed.** The map was away for a cancel, and went on showing the emergency.

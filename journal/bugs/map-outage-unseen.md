@@ -1,5 +1,7 @@
 # A map's outage went unseen, and held back a later alert
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** The link to a TCP map dropped packets for 56 s. No trouble was reported, and an alert that was raised after it took 50 s to arrive.

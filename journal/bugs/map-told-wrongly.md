@@ -1,5 +1,7 @@
 # The map was told old places as new, and not told at all
 
+Area: messages. Status: fixed.
+
 **Found by** two testers (models), with a real `gpsd` and stand-ins for the map.
 
 **How it showed.** An alert 20 s after the last fix was a GPS fix of that moment, and one with no position was put at its sender's earlier place. On a LAN with no default route, ATAK's own group got nothing. A server that was away for a second never learned of a cancel.

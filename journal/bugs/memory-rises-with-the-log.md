@@ -1,5 +1,7 @@
 # Memory rose after ten minutes of views
 
+Area: speed. Status: fixed.
+
 **Found by** a tester (a model): [from 12 to 47 MB](../promise-check.md), and then no higher.
 
 **Cause,** from reading. Before the log deletes a file, it parses all its files to see what must be kept. That is bounded by the log's size, and is no leak. It was not changed.

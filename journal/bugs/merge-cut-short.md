@@ -1,5 +1,7 @@
 # A brief heal made a parting permanent
 
+Area: merging. Status: fixed.
+
 **Found by** the review of closings, regroups and merges.
 
 **How it showed.** A mover got its seat in the original, and the link went again. At the next heal it was told to ask for a ticket. Or the original,

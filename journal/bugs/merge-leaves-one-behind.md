@@ -1,5 +1,7 @@
 # Two ways for a merge to leave one member behind
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search, and by a test whose luck another change had dealt anew.
 
 | How it showed | Cause | Fix |

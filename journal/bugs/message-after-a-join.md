@@ -1,5 +1,7 @@
 # A pipe's whole message was lost if somebody joined in the pause before it
 
+Area: voice. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** A source wrote a message of 3 s at once, five seconds after a join. Nobody heard it. The next one was whole.

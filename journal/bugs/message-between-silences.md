@@ -1,5 +1,7 @@
 # A message that was written at once lost all but its first second
 
+Area: voice. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 **How it showed.** A source followed the manual's advice, and wrote silence before and after a message of 8 s. One second was

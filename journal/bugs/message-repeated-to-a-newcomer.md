@@ -1,5 +1,7 @@
 # A message went back for a newcomer
 
+Area: voice. Status: fixed.
+
 **Found by.** The test of [an earlier fix](said-to-nobody.md), in 3 of 20 runs under load.
 
 **How it showed.** Somebody who rejoined heard 1.5 s of a message from while he was out.

@@ -1,5 +1,7 @@
 # Microphones that opened, stayed open or stayed shut unasked
 
+Area: secrecy. Status: fixed.
+
 **Found by** the reviews of the operating system's edge and of endurance, and the trial of a deployment.
 
 | How it showed | Cause | Fix |

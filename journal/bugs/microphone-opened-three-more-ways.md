@@ -1,5 +1,7 @@
 # Three more ways to be heard unasked
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes. Its three scripts now pass.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # A minority took people in
 
+Area: membership. Status: fixed.
+
 **Found by** the check from outside.
 
 **How it showed.** Five split three to two. A card holder who had never been in the call walked up to the two, was

@@ -1,5 +1,7 @@
 # Missed talk went untold, or was said again to the wrong people
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model).
 
 | How it showed | Cause | Fix | Test, in `outages.test.js` |

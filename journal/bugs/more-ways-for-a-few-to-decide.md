@@ -1,5 +1,7 @@
 # Three more ways for a few to decide for the rest at a merge
 
+Area: merging. Status: fixed.
+
 Each test is in `crates/lab/tests/secrecy/answers/merges.rs`, and was seen to fail without its fix. None changes a format.
 
 ## Newcomers counted toward their own admission

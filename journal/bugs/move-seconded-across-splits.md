@@ -1,5 +1,7 @@
 # The checker took a seconded move for an unasked one
 
+Area: testing. Status: fixed.
+
 **Found by** the search, at seed 71001359. After later changes its scenario showed it with `seed = 145`, and with no other up to 150.
 
 **How it showed.** `minority` broke: a peer was seated in a relative "though it had no quorum and was not asked to".

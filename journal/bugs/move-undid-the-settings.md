@@ -1,5 +1,7 @@
 # In the library, a move ended an urgent press and undid `set_listening`
 
+Area: voice. Status: fixed.
+
 **Found by** the third tester of the clients.
 
 **How it showed.** After a regroup, a newcomer got the frames of a press and no `urgent`, and a peer with no output counted as a

@@ -1,5 +1,7 @@
 # Members who had moved took 17 s to find each other after a blackout
 
+Area: networks. Status: fixed.
+
 **Found by** the fault search.
 
 **How it showed.** Eight of ten had changed address, with no LAN to ask, and all restarted. The closing came 12 s after the last was back.

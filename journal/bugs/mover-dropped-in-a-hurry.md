@@ -1,5 +1,7 @@
 # An idle member that changed address was dropped at once
 
+Area: networks. Status: fixed.
+
 **Found by** the fault search (seed 131004097), and by `lab_second_record` after a change of timing.
 
 **How it showed.** In a small call where nobody talked, a member moved while somebody asked to join. It was dropped 360 ms later, though it was in reach.

@@ -1,5 +1,7 @@
 # Two who moved together lost each other for over 500 ms
 
+Area: transport. Status: partly fixed.
+
 **Found by** the fault search.
 
 **How it showed.** Two members changed address at once while a third stayed put, and missed up to 740 ms of each other.

@@ -1,5 +1,7 @@
 # An RTP gateway went deaf, and reported no fault
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes. The third row was a lead, and the last was found by reading.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # The multicast key in use was pushed out
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** After twelve staged proposals a member could neither open nor send multicast. Following a dozen older commits

@@ -1,5 +1,7 @@
 # A listener whom multicast did not reach lost the start of every press
 
+Area: transport. Status: fixed.
+
 **Found by** a trial of the program as a deployment would use it, with real processes, and by the check from outside.
 
 **How it showed.** Behind a firewall, on the far one of two LANs that one laptop joins, pruned by a switch or with the

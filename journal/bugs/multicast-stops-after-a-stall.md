@@ -1,5 +1,7 @@
 # Multicast that stops just after a stall is given up late (open)
 
+Area: transport. Status: open.
+
 **Found by** `multicast_stops` in `checks/faults`, on a machine that was short of processors.
 
 **How it showed.** Gaps of 827, 866, 2,552 and 3,009 ms in four such runs. In the one whose record was read, all ten had lost about 250 ms together just before multicast stopped.

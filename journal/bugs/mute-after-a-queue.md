@@ -1,5 +1,7 @@
 # Open: a device sends no control for two seconds after a queue has drained
 
+Area: transport. Status: open.
+
 **Found by** a developer (a model), in `multicast_returns_behind_a_queue`, where somebody in reach was dropped on 5 seeds of 16.
 
 **How it shows.** A talker is heard by all, on a radio that is nearly idle again. It answers no probe and sends no beat, and so is dropped.

@@ -1,5 +1,7 @@
 # Sound from while muted was sent after a stall
 
+Area: voice. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** The peer stalled for 1.2 s. Up to 0.4 s of what was said before a press went out after it, and what was said to one call

@@ -1,5 +1,7 @@
 # A name was looked up once, before anything else
 
+Area: networks. Status: fixed.
+
 A name in `--via` was resolved while the arguments were read. With the name server down, `up` exited, though its team was on the LAN.
 A slow server delayed the start, and a new address was never seen.
 

@@ -1,5 +1,7 @@
 # A narrow radio was found anew for every path, and once at most for multicast
 
+Area: transport. Status: fixed.
+
 **Found by** a developer (a model), in the simulator and by reading, while looking for a gap of 17 s that `narrow_multicast` in `checks/faults` once had on a loaded machine.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A talker behind a narrow tunnel was unheard by a camp for half a second
 
+Area: transport. Status: fixed.
+
 **Found by** CI, once: `narrow_path` in `checks/networks` had 520 ms without the member beyond the tunnel. That run was not traced itself. The same layout in the simulator
 has gaps of 60 to 360 ms on eight seeds, and silences of up to 480.
 

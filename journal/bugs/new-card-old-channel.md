@@ -1,5 +1,7 @@
 # A new card did not take its holder off a channel
 
+Area: organisation. Status: fixed.
+
 **Found by** the trial of a deployment.
 
 **How it showed.** A device crashed on MED-1, was given a card without MED-1, and was started with `muster up`. It was back on MED-1, and heard it.

@@ -1,5 +1,7 @@
 # A talker whose own end was narrow lost 600 ms on untested paths
 
+Area: transport. Status: fixed.
+
 **Found by** `narrow_camps`, whose seed 5 failed after other changes of timing.
 
 **How it showed.** A talker already sliced its multicast, but sent bundles of 718 bytes to one envoy after another in the next

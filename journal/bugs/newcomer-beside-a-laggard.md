@@ -1,5 +1,7 @@
 # A member lacked a view for three seconds, beside the newcomer whom it had seated
 
+Area: membership. Status: fixed.
+
 **Found by** `left_call_gains_a_companion`, on seed 6, once an alert had grown by seven bytes and dealt new luck.
 
 **How it showed.** A member missed 1,640 ms of somebody on its own radio.

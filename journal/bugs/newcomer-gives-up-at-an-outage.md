@@ -1,5 +1,7 @@
 # A newcomer who had waited for a vote gave up at a short outage
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** After 35 s of waiting for the people of an `--ask` call, an outage of 3 s ended `join` with 12 or 13.

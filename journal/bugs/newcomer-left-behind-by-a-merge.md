@@ -1,5 +1,7 @@
 # A newcomer could be left behind by the regrouper who had just seated it
 
+Area: merging. Status: fixed.
+
 **Found by** the tester who tried to break the fixes of merging.
 
 **How it showed.** A lone regrouper seated a newcomer, and moved back into the original within half a second. The newcomer had lost

@@ -1,5 +1,7 @@
 # Newcomers who died while joining froze a healthy call
 
+Area: membership. Status: fixed.
+
 **Found by** the check from outside.
 
 **How it showed.** Eight knocked at a call of three and died within 75 ms. Two views seated six of

@@ -1,5 +1,7 @@
 # In a rush of joins, newcomers with a good ticket gave up
 
+Area: membership. Status: fixed.
+
 **Found by** the tester of the core, with real processes.
 
 **How it showed.** 127 joined with the founder's first ticket, 20 a second, on six cores. From 2 to 29 of them ended with status 11,

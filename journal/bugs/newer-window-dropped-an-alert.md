@@ -1,5 +1,7 @@
 # A handset's new window did not raise the alert that its old one owed
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes. It came of the fix in [older-window-took-a-handset-back.md](older-window-took-a-handset-back.md).
 
 **How it showed.** The old window said that it would raise the alert, and never could.

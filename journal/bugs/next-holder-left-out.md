@@ -1,5 +1,7 @@
 # A device's next holder stayed out of the channels that the last had left
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** After `leave MED` and `init --replace` with a colleague's card, `up` never joined MED, and said nothing.

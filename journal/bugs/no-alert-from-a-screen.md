@@ -1,5 +1,7 @@
 # No screen could raise an alert without a seat, or knew that one was taken
 
+Area: messages. Status: fixed.
+
 **Found by.** Testers (models).
 
 **How it showed.** After a restart out of reach, Urgent was disabled, the page had no Alert, and `u` and `e` did nothing. The page closed its dialog for a stalled peer that never took the alert. The terminal refused an alert or a text once its call had a new id. With the chosen channel silent, the header named another, and Urgent went only there. Cancel alert did nothing under another dialog.

@@ -1,5 +1,7 @@
 # A vote that nobody answered was reported as a refusal
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), on the page in Chromium.
 
 **How it showed.** Somebody knocked, and nobody answered for five minutes. They were told `denied`: *the members voted not to admit this device*. The members read that the vote *has failed*, as they did when a newcomer had only hung up.

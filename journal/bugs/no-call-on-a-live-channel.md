@@ -1,5 +1,7 @@
 # "Nobody is on the channel", beside three who were
 
+Area: screens. Status: fixed.
+
 **Found by** the tester of the core, with real processes.
 
 **How it showed.** A device with last night's call saved came onto a live channel. It was offered that call, and was then told `no_call` for good.

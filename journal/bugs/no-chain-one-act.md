@@ -1,5 +1,7 @@
 # Where nobody had a chain, no act was quick
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search.
 
 **How it showed.** The search found members who were told that nobody can prove where the call has gone, and stayed outside: on a channel, which has no

@@ -1,5 +1,7 @@
 # A peer did not start on a disk with no free inode
 
+Area: storage. Status: fixed.
+
 **Found by** the last tester of the operator's tools. The second release has it too.
 
 **How it showed.** Small files filled the disk while the peer was stopped. `up` exited with 23, which the systemd unit never retries.

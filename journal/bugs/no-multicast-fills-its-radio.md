@@ -1,5 +1,7 @@
 # `no_multicast` filled its radio on its own seed
 
+Area: testing. Status: fixed.
+
 **Found by** CI's simulation of `scenarios/radio`, on its first run.
 
 **How it showed.** At 18.3 s the air was full, several members tried to take over from a leader that still ran, and there was a gap of 2.1 s and a rekey of 2.9 s.

@@ -1,5 +1,7 @@
 # No relay was sought to a member who seemed absent
 
+Area: transport. Status: fixed.
+
 **Found by** the review of merges, and the fault search.
 
 **How it showed.** After a heal that left one link broken, or after both ends had moved, two members

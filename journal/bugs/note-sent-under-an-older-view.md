@@ -1,5 +1,7 @@
 # The checker said that a note was sent under an older view
 
+Area: testing. Status: fixed.
+
 **Found by** the fault search, on seed 30000000000224. A developer (a model) saw the same alarm for an alert, in another scenario.
 
 **How it showed.** Peer 3, at 8.613 s, "sent its text under view 16, which was not its newest".

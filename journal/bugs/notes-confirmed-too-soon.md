@@ -1,5 +1,7 @@
 # Notes were confirmed before that was true
 
+Area: messages. Status: fixed.
+
 **Found by.** Testers (models).
 
 **How it showed.** A restart on a disk whose syncs failed had a text counted as saved. A crash in a sync left a text counted, with no event and no row in the log. `alert` exited with 0 if its peer ended first. An orderly exit lost a roll call's answers. In a peer's first second, `alert` gave the old, acknowledged one.

@@ -1,5 +1,7 @@
 # Notes forgot what they had shown or owed
 
+Area: messages. Status: fixed.
+
 **Found by** testers (models), from reading, and then shown with real processes. Each test below was seen to fail, but for the last.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Notes had an audience of their own
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.**

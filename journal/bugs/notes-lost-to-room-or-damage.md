@@ -1,5 +1,7 @@
 # Notes were lost to make room, or with one damaged byte
 
+Area: messages. Status: fixed.
+
 **Found by.** The manual had both as limits.
 
 **How it showed.** The 1,001st note could push out a text that nobody else had. Any damage set the whole file aside.

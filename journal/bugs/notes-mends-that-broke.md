@@ -1,5 +1,7 @@
 # The first mends of notes broke five things, and missed two
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model), who was given those mends to break.
 
 **How it showed.** 

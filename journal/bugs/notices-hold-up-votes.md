@@ -1,5 +1,7 @@
 # Fresh tablets that learnt the old notices froze a healthy call
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** Four tablets that had only had `init` came on a channel, and learnt the organisation's past notices there.

@@ -1,5 +1,7 @@
 # A hang-up that was recorded late kept a device off its channel for 10 s
 
+Area: organisation. Status: fixed.
+
 **Found by** the testers of the core and of the fixes of the commands.
 
 **How it showed.** Ctrl-C out of reach, `up`, a crash and `up` again. In 4 rounds of 16 the old leave was recorded then, and the

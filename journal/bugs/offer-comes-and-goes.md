@@ -1,5 +1,7 @@
 # In a large frozen call the offer of a successor came and went
 
+Area: merging. Status: fixed.
+
 **Found by** a tester, from a lead of the tester of the core.
 
 **How it showed.** Among 42 after a blackout, the last was offered the successor after 12 s, and then about half had no offer at

@@ -1,5 +1,7 @@
 # A Regroup failed every time, if the call on offer had cancelled its tickets
 
+Area: merging. Status: fixed.
+
 **Found by** the tester of the core, with real processes.
 
 **How it showed.** A member who was down during a merge was offered the winner. `regroup` waited 10 s, and said that the members had not agreed.

@@ -1,5 +1,7 @@
 # A Regroup failed every time, for somebody who had been expelled unseen
 
+Area: merging. Status: fixed.
+
 **Found by** a tester of the core, with real processes.
 
 **How it showed.** A device that was off when it was expelled was offered the successor. `regroup` waited 10 s, and said that the members had not agreed.

@@ -1,5 +1,7 @@
 # A restored office let a revoked device in
 
+Area: organisation. Status: partly fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A post restored a backup with one revocation, seated that device as verified, and gave it a text.

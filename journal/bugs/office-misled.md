@@ -1,5 +1,7 @@
 # The office's commands misled
 
+Area: organisation. Status: fixed.
+
 **Found by** testers (models), with real processes. Each test below fails on 0.7.0, unless it says otherwise.
 
 | How it showed | Cause | Fix | Test |

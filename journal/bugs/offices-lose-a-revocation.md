@@ -1,5 +1,7 @@
 # A shared file, a full list or a spoilt label lost a revocation
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Two offices wrote one backup or file of notices at once, and it lacked one's part. A backup of over 8,192 notices dropped some. `muster notice` passed over one whose label had a wrong letter. All exited with 0.

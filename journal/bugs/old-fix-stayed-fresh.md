@@ -1,5 +1,7 @@
 # An old fix looked fresh on the map for 97 minutes
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), from reading ATAK's `MarkerImporter.java` at aebf2ba5. No ATAK was run, before or after.
 
 **Cause.** `start` was the time of the fix, and `stale` five minutes from now. ATAK takes 1.5 times the span between them, from the event's arrival. So the older the fix, the longer it lived.

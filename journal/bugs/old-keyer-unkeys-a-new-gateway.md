@@ -1,5 +1,7 @@
 # A dead gateway's keyer unkeyed the next one
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** The rig failed while keyed, and the operator restarted the gateway before mending it. Once the rig was back, the first words were lost.

@@ -1,5 +1,7 @@
 # A lost file of an earlier release's log was not noticed
 
+Area: log. Status: fixed.
+
 **Found by** the last tester of the operator's tools.
 
 **How it showed.** With the second of three files gone, half of the rows were missing, and `--verify` gave 0.

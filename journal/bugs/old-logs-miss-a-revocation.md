@@ -1,5 +1,7 @@
 # Logs of 0.2.0 called a revoked device verified, and lost its callsign
 
+Area: log. Status: fixed.
+
 **Found by** the check from outside.
 
 **How it showed.** Its story `upgrade` failed in one log of seven each way.

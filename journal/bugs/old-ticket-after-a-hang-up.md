@@ -1,5 +1,7 @@
 # Those who had hung up in a frozen call could not come back with an old ticket
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search, on seeds 7730000004112 and 7710000000443, and a tester (a model).
 
 **How it showed.** All five members had hung up with no quorum, and gave tickets from before the last closing. They were in reach, and stayed `unreachable`. A Regroup was refused.

@@ -1,5 +1,7 @@
 # An old window of a handset took its turn back
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), who held a background tab as a phone would.
 
 **How it showed.** After an outage the old tab was the last to connect. The window in use still said *On the air*, but its Urgent was never raised.

@@ -1,5 +1,7 @@
 # The 513th bar lifted the first
 
+Area: secrecy. Status: fixed.
+
 **Found by** the judge of changed tests (a model), by reading. The manual gave it as a limit.
 
 **How it showed.** After 513 later expulsions on a channel, the first device entered the next call, and heard those who had expelled it.

@@ -1,5 +1,7 @@
 # One cancel stood twice in the log and on the form
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Somebody raised an alert, raised it again in a dead spot, cancelled once and returned. The others' logs had two cancels. 0.6.0 did the same.

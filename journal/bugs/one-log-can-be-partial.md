@@ -1,5 +1,7 @@
 # One log can be partial
 
+Area: log. Status: open.
+
 **Found by** a reader (a model) of the manual's limits. Both are mended, but for the cases at the end.
 
 ## An export that lost its end passed

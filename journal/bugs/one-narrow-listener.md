@@ -1,5 +1,7 @@
 # One listener among many missed multicast for seconds
 
+Area: transport. Status: fixed.
+
 **Found by** the tester who tried to break the fixes of stuck calls and gaps, and by `multicast_fails` in the check from outside.
 It is what was left of [audio that was too long for its path](audio-too-long-for-its-path.md) and of [listeners whom multicast misses](multicast-misses-a-listener.md).
 

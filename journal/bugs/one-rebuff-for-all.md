@@ -1,5 +1,7 @@
 # Merges that rested too long, or not at all
 
+Area: merging. Status: fixed.
+
 **Found by** the review of closings, regroups and merges.
 
 **How it showed.** Meeting an expelled member's call kept a channel's call from merging with any other for ten minutes. People who refused

@@ -1,5 +1,7 @@
 # Those on one side of a split lost each other
 
+Area: transport. Status: fixed.
+
 **Found by** the simulator, in large calls that were dropped over several views.
 
 **How it showed.** Members who could hear each other all along missed up to 15 s. A returner that got its seat before its key,

@@ -1,5 +1,7 @@
 # A one-way cut among seven who talk costs over 500 ms (open)
 
+Area: transport. Status: open.
+
 **Found by** [the check from outside](../promise-check.md#what-broke-at-2921384c): 543 ms on links of 40 ms, and 501 ms on links of 18 ms, 2 s after a member had been stalled.
 
 **How it shows.** The simulator does the same. These are the longest waits for a frame, in ms, as the median and worst of 40 seeds. All seven talk by multicast, with 1.5% loss.

@@ -1,5 +1,7 @@
 # A restarted member never tried the one address that still worked
 
+Area: networks. Status: fixed.
+
 **Found by** the fault search: seed 130013659.
 
 **Cause.** Its old disk listed four as having left, who had all joined again. It knocked only at the last two of them, who had moved, as had it and its one fellow member.

@@ -1,5 +1,7 @@
 # Members who had all moved did not meet, though each reached one who waited outside
 
+Area: networks. Status: fixed.
+
 **Found by** the fault search: seed 1000002004914.
 
 **How it showed.** After a blackout every member had a new address. Somebody who had hung up and asked again was in touch with them all, and the call did not close.

@@ -1,5 +1,7 @@
 # Two calls stayed apart if one found only a member whom it barred
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search: seed 191509703.
 
 **How it shows.** A frozen call on a channel has voted a member out. That member and another regroup at once, and a third follows the one who was voted out. The other and the third have both just changed address. They never hear each other again.

@@ -1,5 +1,7 @@
 # Open: a ticket's holder is not told when only a dropped member answers
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search: seed 181005192.
 
 **How it shows.** All but one leave a call, and drop that one. Then they ask to join again with old tickets. Nobody can give them a seat, and three of them are not told so for 19, 57 and 104 s.

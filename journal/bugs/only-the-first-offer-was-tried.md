@@ -1,5 +1,7 @@
 # A silent member behind a one-way cut was dropped
 
+Area: transport. Status: partly fixed.
+
 **Found by** the fault search, on seed 1000002018731.
 
 **How it showed.** Two members heard everybody, but only one member heard them. One of the two was dropped 1.6 s after the cut, though that member could relay.

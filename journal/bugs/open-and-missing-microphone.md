@@ -1,5 +1,7 @@
 # An open microphone that had failed looked muted
 
+Area: screens. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 **How it showed.** A headset came out while the microphone was open. Both screens said *No microphone*, neither could mute, and

@@ -1,5 +1,7 @@
 # The screen said Muted while the microphone was open
 
+Area: screens. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** Ana chose a channel that had no call yet, and pressed `o`. The screen went on saying "In no call. Muted". When

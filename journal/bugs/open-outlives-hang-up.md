@@ -1,5 +1,7 @@
 # A request to open a call outlived a hang-up
 
+Area: organisation. Status: fixed.
+
 **Found by** the fault search, as an alarm of `minority` on seed 404008046.
 
 **How it showed.** Somebody asked to open a channel's call, was led to one that was there, hung up, and at once stood by on the channel again. That call froze,

@@ -1,5 +1,7 @@
 # A second call opened beside a frozen one whose member was knocking
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search, on seed 1000900002726. It broke `minority`.
 
 **How it showed.** On a radio with a queue of 1.5 s, a seeker ended its sweep, heard that a colleague waited too, and opened a call. The answer of a frozen call's member came 0.2 s later, 2.2 s after the knock.

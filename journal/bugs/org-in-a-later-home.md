@@ -1,5 +1,7 @@
 # `org revoke` wrote to a later release's home
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester who tried to break the fixes of the commands.
 
 **How it showed.** It rewrote the register there, with status 0.

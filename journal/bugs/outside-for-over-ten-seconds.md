@@ -1,5 +1,7 @@
 # Open: some seeds of the search leave somebody outside
 
+Area: testing. Status: open.
+
 **Found by** the search, on seeds with up to 12 peers and no radio or cap.
 
 **How it shows.** A join, a return or a leave waits for longer than `progress` allows, though a view has its quorum.

@@ -1,5 +1,7 @@
 # A wide path got slices when jitter swapped two hails
 
+Area: transport. Status: fixed.
+
 **Found by** `a_joiner_behind_a_narrow_tunnel_hears_and_nobody_else_gets_slices`, when a change of timing dealt it new luck.
 
 **How it showed.** One datagram between two members on a wide path went in two slices.

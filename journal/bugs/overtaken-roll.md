@@ -1,5 +1,7 @@
 # A signer forgot the roll that was finished
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search.
 
 **How it showed.** The search found a successor that was frozen from its first view, with two of its seats empty.

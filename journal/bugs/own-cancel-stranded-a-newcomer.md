@@ -1,5 +1,7 @@
 # A call's own cancel stranded its newcomer at a merge
 
+Area: merging. Status: fixed.
+
 **Found by** a tester (a model), with real processes. It came with [an earlier fix](cancels-slipped-through-a-merge.md), and was never released.
 
 **How it showed.** A regroup seated a newcomer on the old ticket, cancelled its tickets, and then had a blackout or a second regroup. At the merge the newcomer was left cut off.

@@ -1,5 +1,7 @@
 # The page dropped an unraised alert, or raised a cancelled one
 
+Area: screens. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** A reload lost an alert that the page had promised to raise. One that a full disk had not saved, and that was cancelled in the terminal, was raised again at the next restart.

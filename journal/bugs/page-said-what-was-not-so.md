@@ -1,5 +1,7 @@
 # The page said smaller things that were not so
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), on the page in Chromium.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A page was slow to find its peer again, and kept an old refusal
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model).
 
 | How it showed | Cause | Fix | Test, in `outages.test.js` |

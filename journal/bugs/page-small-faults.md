@@ -1,5 +1,7 @@
 # Three small faults of the page
 
+Area: equipment. Status: fixed.
+
 **Found by** a walk through the page as a new user.
 
 - **A double click on Start a call made two calls.** Both clicks came before the page heard of the first call. The peer now

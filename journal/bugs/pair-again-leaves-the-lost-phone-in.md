@@ -1,5 +1,7 @@
 # Pair again left a lost phone in the call
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model).
 
 **How it showed.** Nobody scanned the new code. The lost phone went on reading texts, and was heard.

@@ -1,5 +1,7 @@
 # Joined or cut papers were taken in part, and a revoked card passed
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model), as leads with no control. Each then showed at once in a test with real commands.
 
 | How it showed | Cause | Fix |

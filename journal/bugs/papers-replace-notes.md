@@ -1,5 +1,7 @@
 # `revoke --out` and `backup` replaced a file with more in it than papers
 
+Area: transport. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** A file of notes with one pasted notice lost its notes. A file with two organisations' backups lost the second

@@ -1,5 +1,7 @@
 # A path that failed while nobody talked cost the start of the next press
 
+Area: transport. Status: partly fixed.
+
 **Found by** the tester who tried to break the fixes of stuck calls and gaps.
 
 **How it shows.** Two of six, neither the leader, lose their direct path. Five seconds later one presses, and the other misses 1.1 to 1.9 s

@@ -1,5 +1,7 @@
 # An alert button that was held during a stall raised nothing
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with a stand-in for the pedal.
 
 **Cause.** The hold was timed from when its events were read. After a stall both are read at once, which looks like a bump.

@@ -1,5 +1,7 @@
 # A pedal lost its press, and an alert's button its alert
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with a stand-in for a Linux input device.
 
 | How it showed | Cause | Fix |

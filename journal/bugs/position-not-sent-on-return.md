@@ -1,5 +1,7 @@
 # A position that had reached nobody was not sent again
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), as two leads.
 
 **How it showed.** A move in a dead spot was not sent on return, and after a closing restarted members waited 52 s for a position.

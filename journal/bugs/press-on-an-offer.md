@@ -1,5 +1,7 @@
 # A press on an offer did too much, or nothing
 
+Area: screens. Status: fixed.
+
 | Found by | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
 | The fault search, as a break of `minority` | An ordinary press opened a new call on a channel, beside a frozen one | A wiped device had a view and no record, and was offered a successor. Its press asked to follow, but without a record `regroup` opens a call | Only a device with a record takes an offer. One without is led on as a newcomer | `press_opens_a_call` in `found` |

@@ -1,5 +1,7 @@
 # An urgent press stood twice, after its cancel, or not at all
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 | How it showed | Cause | Fix |

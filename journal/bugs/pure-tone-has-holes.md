@@ -1,5 +1,7 @@
 # A steady pure tone had holes
 
+Area: voice. Status: fixed.
+
 **Found by** a test that was written to stand in CI for `mic_pipe_squelch` of `checks/faults`. It plays the reader, the pipe's lumps, the encoder and the jitter buffer
 together, on a simulated clock. The earlier tests heard only the first 250 ms of a tone.
 

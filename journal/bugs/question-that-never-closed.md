@@ -1,5 +1,7 @@
 # The question about a newcomer who had gone opened again for ever
 
+Area: membership. Status: fixed.
+
 **Found by** the third tester of the core.
 
 **How it showed.** Every 11 s each member was asked anew, once one of them had restarted. That was worse than the last release.

@@ -1,5 +1,7 @@
 # Members disagreed on whether a question had ended
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 | How it showed | Cause | Fix |

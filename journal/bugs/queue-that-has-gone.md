@@ -1,5 +1,7 @@
 # Open: a device goes on believing in a queue that has gone
 
+Area: transport. Status: open.
+
 **Found by** the fault search: seed 181008631.
 
 **How it shows.** On an idle Wi-Fi, a call with a quorum seated nobody for 64 s. Its one member with the key sent about 14 small datagrams a second, and no proposal or promise of its arrived.

@@ -1,5 +1,7 @@
 # A quiet call of 81 without multicast fills its radio (open)
 
+Area: transport. Status: open.
+
 **Found by** measuring the figures again, in the simulator.
 
 **How it shows.** Two take turns on one Wi-Fi that carries no multicast, and nothing goes wrong. Of twelve seeds three had gaps: of 620 ms, of 7.9 s with the air 95% full,

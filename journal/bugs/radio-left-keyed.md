@@ -1,5 +1,7 @@
 # A radio stayed keyed, or unkeyed, unknown to its gateway
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** The link to `rigctld` was out for 15 s as somebody talked. Ten seconds after it was back the radio keyed, with nobody talking, and stayed keyed after the gateway had ended. The gateway said `idle` and `working`. The other way round, `rigctld` restarted during a message, and the gateway stayed `transmitting` and counted in *Heard by* with the radio unkeyed.

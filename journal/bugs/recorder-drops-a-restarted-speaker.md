@@ -1,5 +1,7 @@
 # A recorder dropped the talk of a speaker who had just restarted, and hid syncs that hung
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Of two short announcements by two runs of `join --mic`, the file had only the first. With no sync returning for 40 s, the recorder said nothing.

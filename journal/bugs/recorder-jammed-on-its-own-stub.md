@@ -1,5 +1,7 @@
 # A recorder jammed on its own first frames
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes. It came with the fix that writes a recording's first frames at once, and no release had it.
 
 **How it showed.** The recorder's disk was away for 3 s, from the first half second of a transmission. Eight seconds of talk stayed a file of 0.02 s, and the recorder failed until it was restarted.

@@ -1,5 +1,7 @@
 # A recording that was cut early did not play
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with power cuts on an ext4 image.
 
 **How it showed.** A crash or a power cut in a transmission's first 1.5 s left a file that `opusdec` refused. No more sound was lost than promised.

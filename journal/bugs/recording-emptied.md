@@ -1,5 +1,7 @@
 # A recorder emptied its recording
 
+Area: equipment. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** A recorder that was started again after a crash left 44 bytes. `--speaker - >> FILE` wrote nothing, with

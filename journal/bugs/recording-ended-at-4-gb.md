@@ -1,5 +1,7 @@
 # A recording ended at 4 GB, and left out its stalls
 
+Area: equipment. Status: fixed.
+
 **Found by** trials with real processes, one on a clock that ran 30 times as fast.
 
 **How it showed.** After 12.4 hours at the default rate the recording stopped for good. A recorder that was stopped for 10 s wrote a file that was 9.7 s short, and exited with 0.

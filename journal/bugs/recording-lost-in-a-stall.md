@@ -1,5 +1,7 @@
 # A recorder lost what was said while its disk stalled
 
+Area: equipment. Status: fixed.
+
 **Found by** the second tester of the operator's tools.
 
 **How it showed.** A stick stalled for 3 s. The file had 7.3 s of a message of 10 s, with no hole to show it, no event and status

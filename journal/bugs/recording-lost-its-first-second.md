@@ -1,5 +1,7 @@
 # A crash early in a transmission left no recording
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** The log had a row, and its file never was.

@@ -1,5 +1,7 @@
 # An urgent press that was refused raised no alert
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), as a lead from reading.
 
 **How it showed.** Urgent named a call that had just ended. Nobody was alerted. The page kept the duty, and would have raised the alert at its next reload, however late.

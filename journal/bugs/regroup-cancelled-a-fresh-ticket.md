@@ -1,5 +1,7 @@
 # A regroup cancelled a ticket from after a revocation
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **Cause.** The call still listed the revoked device, so a regroup barred it. A new bar counted every open ticket as cancelled, and the merge carried that back.

@@ -1,5 +1,7 @@
 # A Regroup that followed a frozen call was spent on it
 
+Area: merging. Status: fixed.
+
 **Found by** the check from outside, in a storm with old disks.
 
 **How it showed.** After a blackout, one of three came back with a record from five closings before, and another from three. All were told. The first one's `regroup` waited 10 s and exited with 13.

@@ -1,5 +1,7 @@
 # A Regroup followed an offer before the person was shown it
 
+Area: merging. Status: fixed.
+
 **Found by** the search, which raised `minority` on two of 20,295 seeds. Their causes differ, and in neither did somebody move who had done nothing.
 
 ## Seed 44000027413: the product

@@ -1,5 +1,7 @@
 # Regroup was refused after a hang-up and a ticket that led nowhere
 
+Area: merging. Status: fixed.
+
 **How it showed.** Somebody hung up in a frozen call, and gave a ticket for a relative that was over. `regroup` then said that they had no seat.
 
 **Cause.** They waited at the relative's door with no record, and only a record can be regrouped from. The frozen call was still held for its vote, but counted as left.

@@ -1,5 +1,7 @@
 # Somebody who opened a call while asking at another froze that one
 
+Area: merging. Status: fixed.
+
 **Found by** a tester (a model), with real processes: six regrouped within half a second, and in 4 tries of 55 one of them stayed `cut_off` beside the rest. 0.6.0 does the same.
 
 **Cause.** A peer with no record had just been led to a lone founder's call, and had knocked there, when its person tapped Regroup. It opened a call, and retired from the other.

@@ -1,5 +1,7 @@
 # A regrouper missed a revocation
 
+Area: secrecy. Status: fixed.
+
 **Found by** the random shifts of `crates/lab/tests/secrecy/sweep.rs`, seed 580.
 
 **How it showed.** A device that was revoked in the 15 s after somebody had regrouped heard that person for the rest of them.

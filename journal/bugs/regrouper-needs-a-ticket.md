@@ -1,5 +1,7 @@
 # Not changed: a regrouper beside a relative that has cancelled its tickets needs a new one
 
+Area: merging. Status: open.
+
 **Found by** two of 24 storms of the check from outside, and the fault search at seed 172002706.
 
 **How it shows.** Somebody whom a live relative does not list regroups, is told that a ticket is needed, and stays alone until a person gives one.

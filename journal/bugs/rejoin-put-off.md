@@ -1,5 +1,7 @@
 # Asking again and again kept a leaver from its seat in a frozen call
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search: seed 130036312.
 
 **How it showed.** The only member with a record had hung up and asked again. It stayed silent for 15 s, and its Regroup was refused.

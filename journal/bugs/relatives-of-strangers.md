@@ -1,5 +1,7 @@
 # Two live successors stayed apart, and nobody was told
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search, and by the tester of the core with real processes.
 
 **Cause.** The call that should give way listed none of the other's members, and shared no ticket with it. Neither descended from the other, so there was no chain to check.

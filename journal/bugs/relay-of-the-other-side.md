@@ -1,5 +1,7 @@
 # Two who were dropped kept a relay of the majority
 
+Area: transport. Status: fixed.
+
 **Found by** the simulated run of `scenarios/hard/lossy_members.toml` on its own seed.
 
 **How it showed.** About a second after the heal, a member with a good link missed 680 ms of another. On an earlier build, seed 5 had

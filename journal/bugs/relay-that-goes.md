@@ -1,5 +1,7 @@
 # A pair on slow links loses over 500 ms when its relay goes (open)
 
+Area: transport. Status: open.
+
 **Found by** the last tester of the core, with real processes.
 
 **How it shows.** Five talk by unicast on links of 100 ms, and two of them have no direct path. When their relay is killed or hangs up, they lose 540 to 640 ms.

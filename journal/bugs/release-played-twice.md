@@ -1,5 +1,7 @@
 # A speaker on the last release was played twice during a move
 
+Area: voice. Status: fixed.
+
 **Found by** the tester of the core.
 
 **How it showed.** In a mixed call that closed, a listener played up to 100 frames a second of a speaker on the last release, for 3 s.

@@ -1,5 +1,7 @@
 # A thief's word was taken for an ancestor that the charter no longer listed
 
+Area: secrecy. Status: fixed.
+
 **Found by** the fault search, at seed 172003604. It broke `one_view`.
 
 **How it showed.** A cut-off member followed an offer of a call five moves back, and took a forged view 6 of it. It was never seated there, and sent no frame.

@@ -1,5 +1,7 @@
 # Revoked, barred and voted-out devices still had a say
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes. Each test failed without its fix.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Under Wine, a file that had been renamed was taken for moved
 
+Area: storage. Status: fixed.
+
 **Found by** a developer (a model), at the first run of `.ci/windows` since [writers check their files](saves-into-a-moved-file.md).
 
 **How it showed.** Two tests of the store failed. The first save after each replacement of a file failed with *was moved while it was in use*, and notices were then listed twice.

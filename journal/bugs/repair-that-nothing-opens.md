@@ -1,5 +1,7 @@
 # Open: a listener who lacks the key is slow to ask for it
 
+Area: transport. Status: open.
+
 **Found by** `late_view_locks_out`.
 
 **How it showed.** A member lost one shard of a proposal, and so could open no multicast of the next view. It complained, and got a repair that it could not open either.

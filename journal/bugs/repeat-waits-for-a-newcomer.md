@@ -1,5 +1,7 @@
 # Say it again waited unseen, and played to a later newcomer
 
+Area: voice. Status: fixed.
+
 **Found by** a tester (a model).
 
 **How it showed.** The only listener had no loudspeaker, and left. Somebody who joined 30 s later heard the whole sentence, while its speaker's screen said Muted.

@@ -1,5 +1,7 @@
 # A replacement card stayed off the channels where a twin had been
 
+Area: organisation. Status: fixed.
+
 **Found by** the third tester of the operator's tools.
 
 **How it showed.** A copy of a card put its owner out. With her new card, `up` never joined that channel, and said nothing.

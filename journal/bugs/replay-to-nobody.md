@@ -1,5 +1,7 @@
 # `replay` reported `played` with no loudspeaker
 
+Area: voice. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** With no loudspeaker and no page it gave `played`, and status 0. An interrupted replay gave 0 too, however little was heard.

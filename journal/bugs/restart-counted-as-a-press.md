@@ -1,5 +1,7 @@
 # A restart counted as a press
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **How it showed.** An old ticket was led to a successor by somebody other than its issuer, so the microphone waited for a press.

@@ -1,5 +1,7 @@
 # A crash took a scout's microphone into the other call
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A merge waited for people to vote on a bar. The scout crashed, and came back in the other call, where somebody whom her own had never admitted heard her.

@@ -1,5 +1,7 @@
 # A listener who restarted at once was not named
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A listener was killed in a message, and was back in 0.5 s. The speaker got no `not_heard`.

@@ -1,5 +1,7 @@
 # Restarts and outages decided votes
 
+Area: membership. Status: fixed.
+
 **Found by** testers (models) with real processes, and a developer (a model) with marked tests. The tests are in `crates/lab/tests/secrecy/answers.rs`.
 
 | How it showed | Cause | Fix | Test |

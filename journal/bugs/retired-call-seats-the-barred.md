@@ -1,5 +1,7 @@
 # A call that its members had left seated somebody whom they barred, and they talked on there
 
+Area: secrecy. Status: fixed.
+
 **Found by** the search, at seed 181022904: the one break of `secrecy` in 22,091 seeds at `2921384c`.
 
 **How it showed.** A vote to expel peer 4 was held up by full disks. Peer 1 regrouped, which barred it, and three followed. The disks were freed, the movers

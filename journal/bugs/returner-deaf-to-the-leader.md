@@ -1,5 +1,7 @@
 # Somebody who heard the leader only through a third waited to rejoin
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search: seed 181008278.
 
 **How it showed.** The path from the leader to one member is cut, and a third relays. That member hangs up and asks again a second later. It waited 17 s for a seat, and was told

@@ -1,5 +1,7 @@
 # Somebody who hung up and asked again threw away a seat that the call counted on
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search: seeds 1000002003288 and 1000002002214. It was a regression from [an earlier fix](ended-branch-kept-its-key.md).
 
 **How it showed.** A peer on an old disk closed a past view, and set out back to the call that had gone on. Its person hung up, and asked again. A call of two was then frozen, and could not even close.

@@ -1,5 +1,7 @@
 # A returner had no rows after a hang-up or a blackout
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Its log went on with a bare list, and did not say that anything was missing.

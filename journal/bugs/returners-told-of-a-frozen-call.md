@@ -1,5 +1,7 @@
 # Returners were told that a live call was cut off, or not there
 
+Area: merging. Status: fixed.
+
 **Found by** the tester of radios, with 15 real processes on a channel, 150 ms apart.
 
 **How it showed.** About a second after a heal, some of the minority were told `cut_off` or `no_call`, in four heals of nine. All got back by themselves.

@@ -1,5 +1,7 @@
 # A new link took the name of a closed one
 
+Area: transport. Status: fixed.
+
 **Found by** an audit (a model), by reading. An earlier crash had the same cause, and was mended by clearing its holders one by one.
 
 **How it showed.** It never did again. The queues of what waits to leave, a camp's soloist and a bridge's leases still kept the names of closed links. By reading, the next link could get an extra turn, a late beacon, or a repeat of somebody else's multicast.

@@ -1,5 +1,7 @@
 # A later revocation rewrote the log of a vote
 
+Area: log. Status: fixed.
+
 **Found by** the second tester of the operator's tools.
 
 **How it showed.** People voted out a lost tablet, and its card was revoked afterwards. In the log of somebody who never met it,

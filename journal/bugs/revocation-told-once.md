@@ -1,5 +1,7 @@
 # A revocation was told once, and only about somebody who had a seat
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes. That guests forgot it at a restart had been written down as a limit.
 
 **How it showed.** A revoked tablet heard guests and read their texts, for as long as was watched, if:

@@ -1,5 +1,7 @@
 # `org revoke` guessed
 
+Area: organisation. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 A revocation cannot be undone, and it guessed in three ways.

@@ -1,5 +1,7 @@
 # `org revoke Max` revoked the holder of the callsign MAX
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** With `Max,M7` and `Dan Hill,MAX` on the roster, it revoked Dan Hill, with status 0.

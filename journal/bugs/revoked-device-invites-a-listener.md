@@ -1,5 +1,7 @@
 # A revoked device invited a listener of its own
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** In a call of two, Ann takes Rex's notice, and Rex no longer hears her. Rex prints a ticket, and a home with no card joins on it and hears her.

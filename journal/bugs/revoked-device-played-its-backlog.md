@@ -1,5 +1,7 @@
 # A revoked device played frames after their speaker's warning
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), as a lead, on a rig that had stalled for 900 ms. No bug was found.
 
 A speaker works out whom it shuts out before it seals each frame, from the state that its warning is shown from.

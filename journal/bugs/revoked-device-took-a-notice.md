@@ -1,5 +1,7 @@
 # A revoked device took a notice, and a restart forgot callsigns
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model), as two leads.
 
 - `muster notice` exited with 0 on a revoked device, whose word nobody takes. It now keeps the notice and fails with 40, if it knows that it is revoked.

@@ -1,5 +1,7 @@
 # A revoked device learnt names from rings
 
+Area: organisation. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** A revoked tablet rang a callsign. It was refused, but with the callee's whole credential. A caller also sent its

@@ -1,5 +1,7 @@
 # A roll call came back to its caller without its names
 
+Area: messages. Status: fixed.
+
 **Found by** the fault search, once it called rolls: seeds 30000000000182, 30000000000413 and 30000000000464.
 
 **How it showed.** The caller restarted on an empty disk, and a member gave it its roll call back. Whoever had no seat by then was off the roll, until the next view or for good.

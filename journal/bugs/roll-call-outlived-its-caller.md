@@ -1,5 +1,7 @@
 # A new card, or a handset's removal, left a roll call that nobody could end
 
+Area: messages. Status: fixed.
+
 **Found by** testers (models). The handset was a lead.
 
 **Cause.** Only End shift thought of the roll call before it deleted the device's key.

@@ -1,5 +1,7 @@
 # A roll call missed those whom no view listed as dropped
 
+Area: messages. Status: partly fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** 1. Two sites had each lost somebody, and merged. The side that stayed put called the roll, and it was whole without the other's. After a restart, so was the movers'.

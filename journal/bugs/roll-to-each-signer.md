@@ -1,5 +1,7 @@
 # A founder sent its second roll to each signer
 
+Area: membership. Status: fixed.
+
 **Found by** `channel_collapse_wifi_50`, which broke `progress` on two seeds of eight.
 
 **How it showed.** Fifty on one Wi-Fi restart within 2 s. Some sign, and then restart, so a second roll is needed. That went by unicast, 23 shards to each, and

@@ -1,5 +1,7 @@
 # Seven more rosters gave wrong cards
 
+Area: organisation. Status: fixed.
+
 **Found by** the last tester of the operator's tools. Each is now refused by its row.
 
 | Roster | What it gave | What tells it |

@@ -1,5 +1,7 @@
 # Nine more rosters gave wrong cards, or none
 
+Area: organisation. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** A person above the header got no card unless her channel was used below. `MED-1;#REF!` gave a channel `#REF!`.

@@ -1,5 +1,7 @@
 # Eight more rosters gave wrong cards in silence
 
+Area: organisation. Status: fixed.
+
 **Found by** the second tester of the operator's tools.
 
 **How it showed.** `MED-1` with an unseen direction mark, or in full-width letters, became another channel that prints the same.

@@ -1,5 +1,7 @@
 # Rosters misread in silence
 
+Area: organisation. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** Nine ordinary rosters gave wrong cards with status 0. `not CMD-1` granted that channel, and

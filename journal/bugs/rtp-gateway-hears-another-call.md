@@ -1,5 +1,7 @@
 # Two multicast gateways on one host gave one call to another
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes. 0.4.0 had it too.
 
 **How it showed.** A host had a gateway for each of two calls, with one group on two LANs, or with two groups and `--rtp-listen 0.0.0.0:5004`. One call heard all of the other.

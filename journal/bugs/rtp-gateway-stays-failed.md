@@ -1,5 +1,7 @@
 # An RTP gateway stayed failed after its network was back
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** The route was gone for 5 s, over the end of a transmission. Half a minute later a `say` to that gateway still waited.

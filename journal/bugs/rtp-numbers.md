@@ -1,5 +1,7 @@
 # RTP's sequence numbers were taken for more than they say
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), who held the code against what it talks to.
 
 **How it showed.** A sender that kept its SSRC and began its numbers again lost all of a second message of 1.5 s. Six telephone keys among 3 s of G.711 made 30 holes in it, and an `unknown_rtp` event.

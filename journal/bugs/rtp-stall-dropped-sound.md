@@ -1,5 +1,7 @@
 # A stall of RTP's network cost sound
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A stall of 1.5 s lost 0.5 s.

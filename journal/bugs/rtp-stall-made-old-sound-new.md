@@ -1,5 +1,7 @@
 # After a stall of RTP's network, a newcomer heard talk from before its seat
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes. The fix in [rtp-stall-dropped-sound.md](rtp-stall-dropped-sound.md) had made it worse.
 
 **How it showed.** After a stall of 8 s it heard 7 s that were said before its peer had started. In 0.6.0 it was 1.3 s. Besides, a talker at -51 dB lost 1.4 s to a stall.

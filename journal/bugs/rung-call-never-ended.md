@@ -1,5 +1,7 @@
 # A frozen rung call never ended, and kept its people busy
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** In a rung call of three, two crashed and one of them restarted. Nobody could talk, yet after 75 s nobody had hung up,

@@ -1,5 +1,7 @@
 # `say` played on to nobody, and reported `said`
 
+Area: voice. Status: fixed.
+
 **Found by** two testers (models), with real processes.
 
 **How it showed.** The only listener was out of reach for 12 s of a message of 14 s, beside a member with no loudspeaker. `say` did not pause. Where it did pause, each outage still cost 1.2 s of the message.

@@ -1,5 +1,7 @@
 # The end of one call hung up a saved one
 
+Area: membership. Status: fixed.
+
 **Found by** the third tester of the clients.
 
 **How it showed.** After a crash out of reach, somebody rang a colleague, who hung up. Her saved call was gone, with no word.

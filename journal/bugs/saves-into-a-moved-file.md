@@ -1,5 +1,7 @@
 # Views and recordings went into files that had been moved away
 
+Area: storage. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** After `calls/` was moved to another disk and back, a view was reported that was not in the home. Moving the recordings lost 8 s of a transmission of 10 s, with status 0.

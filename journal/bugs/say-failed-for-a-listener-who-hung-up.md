@@ -1,5 +1,7 @@
 # `say` could exit with 12 if its listener hung up just after the message
 
+Area: voice. Status: fixed.
+
 **Found by** one of the suite's own tests, under load.
 
 **How it showed.** `a_listener_may_hang_up_as_soon_as_it_has_heard_a_message` failed 12 of 60 runs under load.

@@ -1,5 +1,7 @@
 # `say` exited with 12 though its listener had heard all
 
+Area: voice. Status: fixed.
+
 **Found by** two of the suite's own tests, under load: `a_message_pauses_beside_a_member_who_cannot_hear_…` failed 2 of 40 runs, and `a_message_does_not_go_back_for_somebody_who_had_left_…` 2 of 36.
 
 **Cause.** A message goes on as soon as somebody listens, which is by the newest view. Who may have missed it was judged by the view that is shown, which comes a moment later.

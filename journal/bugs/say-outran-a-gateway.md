@@ -1,5 +1,7 @@
 # `say` exited with 0 though its only listener lost the message
 
+Area: voice. Status: fixed.
+
 **Found by** two testers (models), with real processes.
 
 **How it showed.** A gateway dropped it 30 s later. Or a listener lost words, and a press came after.

@@ -1,5 +1,7 @@
 # `say` exited with 0 though words had reached nobody
 
+Area: voice. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** The only listener died, and a newcomer heard the rest, but not the 1.5 s between. Or a gateway on a busy frequency died in the message's first second, and only the end of what had waited there was repeated.

@@ -1,5 +1,7 @@
 # `say` passed over what followed a WAV
 
+Area: voice. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** `cat a.wav b.mp3 | muster say -` said only the first, and exited with 0. So with a big-endian WAV, and with any WAV after one that was cut short.

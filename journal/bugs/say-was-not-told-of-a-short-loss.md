@@ -1,5 +1,7 @@
 # `say` exited with 0 though its only listener had lost words
 
+Area: voice. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** An outage of 0.8 s went unseen if another message or a press followed, or if the listener restarted later in the message.

@@ -1,5 +1,7 @@
 # A scout set out just after its quorum had gone
 
+Area: merging. Status: fixed.
+
 **Mended.** Found by a developer (a model), and judged by another from the timeline and the code.
 
 **How it showed.** `left_call_gains_a_companion` on seed 123 broke `minority`, on a build with changes for thin links.

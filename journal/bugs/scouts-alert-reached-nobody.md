@@ -1,5 +1,7 @@
 # A scout's alert reached nobody while people voted on its bar
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** D had regrouped alone and expelled somebody. Back in range it was seated, while the others were asked about that bar. Its alert and its answer to a roll call reached nobody in 30 s.

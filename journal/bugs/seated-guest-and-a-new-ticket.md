@@ -1,5 +1,7 @@
 # A new ticket did nothing for a seated guest, until a restart made any ticket do
 
+Area: secrecy. Status: fixed.
+
 **Found by** a tester (a model), with real processes. A developer (a model) found the second half while writing its test.
 
 **How it showed.** A guest whom a bar covered was given a new ticket by a member in good standing. `join` exited with 0, and the guest stayed shut out.

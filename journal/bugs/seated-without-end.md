@@ -1,5 +1,7 @@
 # A mover was given a new seat three times a second, and never its key
 
+Area: membership. Status: fixed.
+
 **Found by** `bar_while_frames_wait` on seed 7, when another change had dealt it new luck.
 
 **How it showed.** A call of nine made a view every 280 ms for as long as the run lasted, each with a new seat for the same member, who stayed off the air.

@@ -1,5 +1,7 @@
 # A second expulsion cleared the expelled's guest
 
+Area: secrecy. Status: fixed.
+
 **Found by** a developer (a model), by reading, and then shown in the simulator.
 
 **How it showed.** A device was expelled, came into a later call, and invited a guest. That call expelled it too. Somebody who had only been shown the first bar then came, and the guest heard them.

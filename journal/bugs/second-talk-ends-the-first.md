@@ -1,5 +1,7 @@
 # Stopping one `talk` ended another
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model). The other had `--no-timeout`, and exited with 0.
 
 **Cause.** Any stopped command closed its call's microphone.

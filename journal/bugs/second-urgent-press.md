@@ -1,5 +1,7 @@
 # A second urgent press was silent
 
+Area: messages. Status: fixed.
+
 **Found by** a walk through the page as a new user.
 
 **How it showed.** A press soon after another, or after ordinary talk that followed one, gave listeners no siren and no row in the log.

@@ -1,5 +1,7 @@
 # A member without the key kept old secrets without limit
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **How it showed.** By reading, and then in a test. The manual says that an old key is erased after 3 s. That held for media's copy.

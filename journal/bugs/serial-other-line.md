@@ -1,5 +1,7 @@
 # A serial port's other line stayed raised
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), who held the code against what it talks to.
 
 **How it showed.** With `--serial` and `--ptt dtr`, RTS was still up after 5 s of silence. A cable that keys on either line would transmit without end.

@@ -1,5 +1,7 @@
 # End shift, Remove, a new card and a hang-up cut off notes that had not left
 
+Area: messages. Status: fixed.
+
 **Found by.** Testers (models).
 
 **How it showed.** End shift deleted a standing alert of a channel with no call, and a cancel and a handover that nobody had. Removing a handset and `init` did the same. A hang-up left 14 of 17 texts unsent, and said nothing. End shift left its roll call standing.

@@ -1,5 +1,7 @@
 # A shift that hung up in the order in which it came froze the call
 
+Area: membership. Status: partly fixed.
+
 **Found by** the fourth tester of the core, with real processes.
 
 **How it showed.** In a call of 30 on links of 100 ms, 24 hung up over 4 s, oldest first. The call made ten views that removed

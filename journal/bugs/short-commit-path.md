@@ -1,5 +1,7 @@
 # A commit with a short path aborted the process
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of secrecy and the guards.
 
 **Seen.** `Epoch::follow` panicked inside mls-rs 0.57 on a well-signed commit whose path had no nodes. Release builds

@@ -1,5 +1,7 @@
 # A sentence in a second's outage was lost, and nobody was told
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Cy's link was out for 0.9 s, in which Ann said one sentence. Cy got none of it. Ann read *Last heard by 2 of 2*, and there was no `not_heard` or `missed_talk`. With 1.6 s both were told.

@@ -1,5 +1,7 @@
 # A device that the speaker knew to be barred or revoked still heard it
 
+Area: secrecy. Status: fixed.
+
 **Found by** the reviews of secrecy and of endurance.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A frozen successor never found the sibling that knocked at it
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search: seed 1000002014569.
 
 **How it showed.** A member sat in a frozen call for good, and was offered nothing, though the others had regrouped within reach and knocked at it three times a second.

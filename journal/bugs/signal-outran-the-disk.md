@@ -1,5 +1,7 @@
 # SIGTERM said that it had hung up, with the disk still behind
 
+Area: storage. Status: fixed.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** On 16 channels, out of reach and with syncs of 250 ms, the peer exited with 0. The next start went back into four of the

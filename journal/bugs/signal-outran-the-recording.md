@@ -1,5 +1,7 @@
 # A signal during a stall lost the end of a recording
 
+Area: equipment. Status: fixed.
+
 **Found** during the earlier fixes and left open. Who first saw it is not recorded. It is confirmed by the tests below.
 
 **How it showed.** A recorder's disk stalled, and SIGTERM came. After 15 s the peer exited with 23, and spoke only of a hang-up that a

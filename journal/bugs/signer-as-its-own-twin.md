@@ -1,5 +1,7 @@
 # A late signer took its own request for a twin
 
+Area: membership. Status: fixed.
+
 **Found by** the review of closings, regroups and merges.
 
 **How it showed.** After a closing a person was told to have their card revoked, and lost their seat for half a second.

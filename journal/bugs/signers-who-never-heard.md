@@ -1,5 +1,7 @@
 # Signers who restarted before the end froze the successor
 
+Area: membership. Status: fixed.
+
 **Found by** a failing test, while other faults were mended.
 
 **How it showed.** Two of three signers restarted between their signatures and the word that all had signed. With everybody present and every disk intact, the successor never had a quorum and never closed.

@@ -1,5 +1,7 @@
 # A handset that played nothing counted in *Heard by*
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), on the page in Chromium.
 
 **How it showed.** A phone with no leave to use its microphone was loaded afresh, and said that it was silent until tapped. The speaker had *Heard by 1*, and `say` ended with 0.

@@ -1,5 +1,7 @@
 # A site asked its own members for the views that it had missed
 
+Area: membership. Status: fixed.
+
 **Found by** `scenarios/field/dishes`, which broke promise 5 on about one seed of eight, such as 7006.
 
 **How it showed.** After a block of one second, ten pairs had gaps of up to 1.2 s. The site was still four views behind 2 s later.

@@ -1,5 +1,7 @@
 # A pair that lost its path was slow to find the member who bridged it
 
+Area: transport. Status: fixed.
+
 **Found by** a review of the checker's exceptions, and then by the search with that exception taken out.
 
 **How it showed.** Gaps of 0.6 to 2.7 s in small calls. In a call of 40 with one bridge they reached 27 s.

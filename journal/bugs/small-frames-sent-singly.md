@@ -1,5 +1,7 @@
 # Speech stepped down, and still did not fit
 
+Area: transport. Status: fixed.
+
 **How it showed.** `checks/faults speech_steps_down` failed now and then: behind 36 kbit/s, 30 to 36 frames of 50 arrived each second, for all of 40 s.
 
 **Cause.** Frames were bundled only once a queue had been seen nearly full. Where that was missed, speech stepped down but went one frame to a packet. Even 20 bytes then take about 48 kbit/s

@@ -1,5 +1,7 @@
 # Three small faults at the system's edge
 
+Area: networks. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Small faults of the screens, and of an example
 
+Area: screens. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 | What showed | Cause and fix | Test |

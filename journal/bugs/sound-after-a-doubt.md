@@ -1,5 +1,7 @@
 # Somebody who was let in got talk from before that
 
+Area: secrecy. Status: fixed.
+
 **Suspected** when [the same leak](../deputies.md#what-went-wrong) was mended for the end of an exclusion. That mend acted only on a device that holds a deed.
 
 **Cause.** A member can be kept from hearing while it has its seat, and then be cleared with no new view. What keeps the past from a newcomer goes by views, and so saw nothing. Old sound waits in three places.

@@ -1,5 +1,7 @@
 # An escape sequence that came in two parts opened the microphone
 
+Area: screens. Status: fixed.
+
 **Found by** a developer (a model), from a tester's lead.
 
 **How it showed.** The terminal reports a lost focus as Escape, `[` and `O`. If a slow link delivered the Escape alone, the `O` opened the microphone. F1 to F4 did the same.

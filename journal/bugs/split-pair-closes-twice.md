@@ -1,5 +1,7 @@
 # A split call of two closed on both sides
 
+Area: membership. Status: fixed.
+
 **Mended since: its test passes with no mark. Found by** the check from outside, in the record of two replays that passed.
 
 **How it showed.** A call of two was split, and beside each member a spare tablet came on with the other's card. Each side closed the call

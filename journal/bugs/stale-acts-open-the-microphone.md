@@ -1,5 +1,7 @@
 # The microphone opened on an act that was meant for something else
 
+Area: screens. Status: fixed.
+
 **Found by** testers (models), with real terminals and pages.
 
 | How it showed | Cause | Fix | Test |

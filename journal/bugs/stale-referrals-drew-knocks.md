@@ -1,5 +1,7 @@
 # A crowd's newcomers knocked at every referral, however stale
 
+Area: membership. Status: fixed.
+
 **Found by** `busload`, which had a gap of 520 ms after its mark. It was a regression from [an earlier fix](only-an-outsider-stayed-put.md).
 
 **Cause.** That fix let any contact's word of an address earn a knock. A crowd's members refer each newcomer to its host, often after it has asked somebody else, and those words had been ignored.

@@ -1,5 +1,7 @@
 # An old Regroup started a call, after the person's own call had come back
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search: seed 130022210, which broke `minority`.
 
 **How it showed.** Somebody followed an offer that gave no seat, and their own call recovered. Three seconds later it was cut off again, and their peer founded a successor unasked.

@@ -1,5 +1,7 @@
 # A straggler waited 15 s at a successor that was closed
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search.
 
 **How it showed.** The search found members who followed a closing, and were still outside 10 s after everything had healed.

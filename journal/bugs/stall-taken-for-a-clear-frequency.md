@@ -1,5 +1,7 @@
 # A gateway that had stalled keyed over a busy frequency
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** After a stall of 0.7 s it aired waiting talk over somebody, of whom the call then lost 5 s.

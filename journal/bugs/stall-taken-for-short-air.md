@@ -1,5 +1,7 @@
 # One stall made the air short for a minute
 
+Area: transport. Status: fixed.
+
 **Found by** measuring [what the fixes cost a busy call](../cost-of-the-fixes.md). It came with [the budget](tries-without-a-budget.md), and was never released.
 
 **How it showed.** On links with room, the slowest hundredth of the joins of `busy_call` took 704 ms, where the release took 421.

@@ -1,5 +1,7 @@
 # A stalled disk hung `leave` and `notice`
 
+Area: storage. Status: fixed.
+
 **Found by** the model that tried to break the fixes of the store.
 
 **How it showed.** With the peer's disk thread stuck in one call, `leave` and `notice` never ended. Nor would `org revoke`,

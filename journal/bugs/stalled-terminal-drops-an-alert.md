@@ -1,5 +1,7 @@
 # A stalled terminal took a call for help for a paste
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model). `u y e y`, typed during a stall of 3 s, gave "Pasted text is ignored here".
 
 **Cause.** A stall bunches keys, and three different letters in a bunch count as text.

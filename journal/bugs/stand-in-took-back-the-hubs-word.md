@@ -1,5 +1,7 @@
 # A member was dropped just after the leader had restarted
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search, on seed 1000002018731 with other dice, while [another fix](only-the-first-offer-was-tried.md) was compared with its parent.
 
 **How it showed.** A member was heard only through a bridge. The leader restarted, and the next leader dropped that member about 0.8 s later. A drop should take 2 s of silence.

@@ -1,5 +1,7 @@
 # `status` hid a revocation, and a teammate on another release
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), who played a flood with real processes.
 
 **How it showed.** A revoked device's `status` said only that it would ask again, though its page said "Card revoked". When half of a team had upgraded, the page said so for 15 s, and `status` never did.

@@ -1,5 +1,7 @@
 # `status` said "unreachable" where a ticket was needed
 
+Area: screens. Status: fixed.
+
 **Found by** the third tester of the core.
 
 **How it showed.** A member signed a closing on a full disk, and restarted when only newcomers were left in the successor. One event said to

@@ -1,5 +1,7 @@
 # A relay that had been stopped passed on old sound
 
+Area: transport. Status: fixed.
+
 **Found by** the check from outside.
 
 **How it showed.** Listeners of the check from outside counted frames that were up to 7 s old.

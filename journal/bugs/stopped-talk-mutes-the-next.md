@@ -1,5 +1,7 @@
 # A `talk` that was stopped muted the next one
 
+Area: screens. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** `timeout 1 muster talk; muster talk --urgent` sent five frames and no siren, in 8 tries of 9.

@@ -1,5 +1,7 @@
 # Two peers beside a carrier sent it thousands of packets a second
 
+Area: transport. Status: fixed.
+
 **Found by** a tester (a model), with real processes: 8,000 to 15,000 a second, for seconds after a join or a restart, between two who reached each other directly.
 
 **Cause.** An echo through a carrier is refused while the direct way works, so that path stayed unproven. But whatever came by an unproven path drew a challenge,

@@ -1,5 +1,7 @@
 # A successor ignored its original, and a ticket for it
 
+Area: merging. Status: fixed.
+
 **Found by** the review of merges, and the fault search.
 
 **How it showed.** Once the original's people had turned over and its tickets were cancelled, a successor never merged back, and

@@ -1,5 +1,7 @@
 # One stuck note held up all behind it
 
+Area: messages. Status: fixed.
+
 **Found by.** Testers (models).
 
 **How it showed.** In a healthy call of two, Dee got none of Ben's texts, because he also held a text of Ana's whose forerunner had left with Ana. A member whose syncs hung was shown no alert after the fifth, and no text either way, and was told nothing.

@@ -1,5 +1,7 @@
 # What still leaves people stuck, where links have room
 
+Area: testing. Status: partly fixed.
+
 **Found by** the fault search and testers (models). Somebody who hung up in a frozen call and asked again was also refused a Regroup until their leave had been taken back. That is mended:
 `one_who_hangs_up_in_a_frozen_call_and_asks_again_can_regroup_at_once`.
 

@@ -1,5 +1,7 @@
 # `say` and `ring` exited with 0 when their reader went
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** `muster say FILE | head -1` gave 0, and nothing was heard. `ring` gave 0, which means answered, and was cancelled.

@@ -1,5 +1,7 @@
 # The start of a sudden sound was dropped
 
+Area: voice. Status: fixed.
+
 **Found by** a trial of a radio gateway with real processes.
 
 **How it showed.** A tone of 6 s that came through `sox` after a pause had a hole of 30 ms, in about half of the tries.

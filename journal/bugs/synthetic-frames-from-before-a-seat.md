@@ -1,5 +1,7 @@
 # A starved speaker gave a newcomer synthetic frames from before its seat
 
+Area: secrecy. Status: fixed.
+
 **Found by** the check from outside, at `02ea9608`, in a call of sixty that got under two cores. A newcomer played 63 frames of a speaker who had logged its seat 1.09 s before, which is time for 55.
 
 **Cause.** `--audio synthetic` makes up a stall with up to five overdue frames. Each was handed to the peer as captured *now*, so the rule that keeps old sound from new seats passed it.

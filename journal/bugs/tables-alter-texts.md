@@ -1,5 +1,7 @@
 # The tables put an apostrophe into positions and telephone numbers
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** "51.507, -0.128" stood as `51.507,' -0.128` in `log --csv` and `ics309 --csv`.

@@ -1,5 +1,7 @@
 # A member's leave never reached the leader, after a takeover that nobody joined
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search: seed 130025244.
 
 **How it showed.** Somebody hung up and asked to join again, and stayed silent for good in a healthy call of three.

@@ -1,5 +1,7 @@
 # Talk was lost with a rig or a gateway, and its speaker was not told
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 | How it showed | Cause | Fix |

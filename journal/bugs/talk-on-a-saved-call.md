@@ -1,5 +1,7 @@
 # `talk` for a saved call opened the microphone on another, and left it open
 
+Area: screens. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** Ana crashed while alone in her call Private, and came back with a ticket for Public. `status` listed both.

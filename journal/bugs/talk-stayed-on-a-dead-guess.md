@@ -1,5 +1,7 @@
 # A talk stayed on a guessed relay that had gone
 
+Area: transport. Status: fixed.
+
 **Found by** `only_an_early_leaver_stays_put`, on seed 1, once another change had dealt new luck. It showed on 1 seed of 200.
 
 **How it showed.** A listener who had stayed put missed 760 ms of a talker who had changed address.

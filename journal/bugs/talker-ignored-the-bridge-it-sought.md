@@ -1,5 +1,7 @@
 # A talker did not take the bridge that it had sought
 
+Area: transport. Status: fixed.
+
 **Found by** the fault search, on seed 510001117: a gap of 760 ms in a one-way cut.
 
 **Cause.** A listener said twice that nothing came, and the talker made a round. But it still heard that listener, so bridges told only the listener. What then came through them did not move the talker, whose link showed no fault.

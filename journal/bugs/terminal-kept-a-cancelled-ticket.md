@@ -1,5 +1,7 @@
 # The terminal went on showing a cancelled ticket
 
+Area: screens. Status: fixed.
+
 **Found by** the tester of the clients, as a lead.
 
 **How it showed.** After `invite --cancel`, the screen still offered the old ticket.

@@ -1,5 +1,7 @@
 # The terminal still lost an alert, and a cancel, that came late
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes. Two earlier fixes had covered only the cases that were first reported.
 
 **How it showed.** In a stall, a text, Enter, `e` and `y` left "helpey" in the box. Space, `e`, `y` and a text were taken for a paste. And `d` with a ring's number did nothing if it came after the answer, so the microphone stayed open.

@@ -1,5 +1,7 @@
 # A stalled terminal made the peer deaf, and a closed one killed it
 
+Area: screens. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** With output stalled, as over a dead SSH link, three SIGTERMs did nothing and the sound went on. Closing

@@ -1,5 +1,7 @@
 # Two tests of gateways waited for an event that they had thrown away
 
+Area: testing. Status: fixed.
+
 **Found by** a run of CI on a loaded machine.
 
 **How it showed.** They waited in vain for a gateway to transmit.

@@ -1,5 +1,7 @@
 # The text box lost and moved words, and the screens hid what did not fit
 
+Area: screens. Status: fixed.
+
 **Found by.** Testers (models).
 
 **How it showed.** "don't cross the bridge" arrived as "cross the bridge". A draft went to another channel or the next shift, or was lost. Nothing told of more cards or texts, and a phone showed a question's buttons without it. The terminal marked texts as read that it never drew, and one number both acknowledged and cleared an alert.

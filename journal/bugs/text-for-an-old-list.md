@@ -1,5 +1,7 @@
 # A text from a dead spot went to an old list
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** It missed a newcomer who had a seat as it was written, and reached somebody who had hung up and later rejoined.

@@ -1,5 +1,7 @@
 # A text left out members who had seats
 
+Area: messages. Status: fixed.
+
 **Found by** the fault search, and by a tester (a model).
 
 **How it showed.** A saved text reached nobody, and read "0 of 0": seeds 1000002000114 and 30000001000753. Or it left out a member and still showed a whole count: 100000001000311,

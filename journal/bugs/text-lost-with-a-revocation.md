@@ -1,5 +1,7 @@
 # A revocation lost a text and a cancel from before it
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** X cancelled an alert and sent a text as Y went out of range. X hung up, and was revoked later. Y came back, and got neither.

@@ -1,5 +1,7 @@
 # A text was lost to a returner once its sender was expelled
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** Three saved a text while a fourth was away. Its sender was expelled, and the fourth never got it.

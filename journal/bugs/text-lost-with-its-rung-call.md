@@ -1,5 +1,7 @@
 # A handset's text was lost with its rung call
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model).
 
 **How it showed.** A text was sent while the phone was out of range, and the call ended before the phone was back. Nothing said that it had not gone.

@@ -1,5 +1,7 @@
 # A device that had lost its memory misplaced a text
 
+Area: messages. Status: fixed.
+
 **Found by.** The manual had the first case, and the developer (a model) met the others while mending their kin.
 
 | How it showed | Cause | Fix |

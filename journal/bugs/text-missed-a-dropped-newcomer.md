@@ -1,5 +1,7 @@
 # A text from a dead spot missed a newcomer, and its count was whole
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** A newcomer had a seat when the text was written, and was later out of range for a moment. It never got the text, and the sender read "3 of 3". So it went after 128 views, too.

@@ -1,5 +1,7 @@
 # A sender on an old disk put its texts out of order
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** "Go in" and "Stay out" reached a returner the other way round.

@@ -1,5 +1,7 @@
 # A text that was sent again was shown after a later one
 
+Area: messages. Status: fixed.
+
 **Found by** the fault search, in seed 1000003002786.
 
 **How it showed.** Texts from a dead spot named somebody who had hung up, and were struck for them. Their author sent the last one again, and then wrote another. The reader showed that one first.

@@ -1,5 +1,7 @@
 # A full disk in a call of two kept everybody else out
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), and listed as a known issue.
 
 **How it showed.** A device with a full disk joined a call of one. The two could talk, and a third was told that the call was cut off, for good.

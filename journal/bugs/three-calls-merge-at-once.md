@@ -1,5 +1,7 @@
 # Three calls that merge at once could leave somebody out
 
+Area: merging. Status: partly fixed.
+
 **One cause is open.** **Found by** a tester (a model), with real processes: 4 of 48 tries on 0.7.0, and none of 52 on 0.6.0.
 
 **How it shows.** A call freezes in three, and each part regroups. One part expels a dead device, which cancels its tickets. All links heal at once.

@@ -1,5 +1,7 @@
 # Three ways to stay frozen with everybody in reach
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search. Each lasted for good.
 
 | How it showed | Cause | Fix |

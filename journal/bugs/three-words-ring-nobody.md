@@ -1,5 +1,7 @@
 # Three words of a name rang nobody
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester of the clients.
 
 **How it showed.** `ring Maria del Carmen` said `unreachable` while Maria del Carmen Lopez was in reach. So did `Lopez, Maria`, and `MEDIC1` for MEDIC-1.

@@ -1,5 +1,7 @@
 # A ticket for a frozen successor left its holder with no call to act on
 
+Area: merging. Status: fixed.
+
 **Found by** the tester who tried to break the fixes of merging.
 
 **How it showed.** Somebody was off while the call closed. Its successor froze, and she joined with its ticket. She was never told

@@ -1,5 +1,7 @@
 # Any local user could read a ticket
 
+Area: secrecy. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** `/proc/PID/cmdline` held the ticket of `muster join TICKET` for the whole call.

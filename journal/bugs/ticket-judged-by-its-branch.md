@@ -1,5 +1,7 @@
 # A merge stranded good newcomers, and let a cancelled ticket through
 
+Area: secrecy. Status: fixed.
+
 **Found by** two testers (models), with real processes. It came with [an earlier fix](a-few-decided-for-all-at-a-merge.md).
 
 **How it showed.** Somebody joined a regrouped call on another branch's ticket. The merge left them out though the ticket was cancelled only later, or never.

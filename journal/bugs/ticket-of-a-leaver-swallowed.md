@@ -1,5 +1,7 @@
 # A good ticket did nothing if its issuer had hung up
 
+Area: merging. Status: fixed.
+
 **Found by** the tester who tried to break [the fix for strangers](relatives-of-strangers.md), which had caused it.
 
 **How it showed.** Somebody was told to get a ticket, and had one from a member who had since hung up. `join TICKET --add` exited

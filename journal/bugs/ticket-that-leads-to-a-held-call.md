@@ -1,5 +1,7 @@
 # A ticket that led to a call that the device had already went wrong in three ways
 
+Area: merging. Status: fixed.
+
 **Found by** the third tester of the clients.
 
 **How it showed.** After a crash, the same `join TICKET` exited with 0 and hung up the saved call, if the ticket's call had merged

@@ -1,5 +1,7 @@
 # Tickets kept version 5 beside wire 6
 
+Area: storage. Status: fixed.
+
 **Found by** a developer (a model), by reading, before the release.
 
 **How it showed.** The changelog said that old tickets are refused. But a ticket of 0.6.0 was taken, and led to a peer that this release cannot talk to.

@@ -1,5 +1,7 @@
 # A tie-breaker went to the wrong member
 
+Area: membership. Status: fixed.
+
 **Found by** the fault search.
 
 **How it showed.** Half of a list held its seats, and a restarted member was in reach. The view took over 2 s.

@@ -1,5 +1,7 @@
 # Behind a token bucket a lone talker lost 15% for ever
 
+Area: transport. Status: fixed.
+
 **Found by** a trial of the program as a deployment would use it, behind `tc tbf`.
 
 **How it showed.** With twelve members, no multicast and 384 kbit/s, listeners got 79 to 89% of her frames. The same cap with no

@@ -1,5 +1,7 @@
 # Somebody who is left out was told late
 
+Area: merging. Status: fixed.
+
 **Found by** the checker's rule for it, `check/left_out.rs`, on its first run, and by a run of `small_calls` with real processes.
 
 **How it showed.** A device had no voice beside a frozen call, and was not told for 3 to 5 s. With a ticket entered every 500 ms, it could go for 107 s with no refusal.

@@ -1,5 +1,7 @@
 # A member is told of an expulsion that only a few have voted
 
+Area: secrecy. Status: fixed.
+
 **Mended** in 0.8.0, and new in 0.7.0. **Found by** a tester (a model), with real processes, in 4 runs of 4.
 
 **How it shows.** One person regroups alone and bars a member. At the heal the others say no and keep that member, who has meanwhile read "this device has been expelled from the call".

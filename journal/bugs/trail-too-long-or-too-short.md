@@ -1,5 +1,7 @@
 # A trail was too long to send, too short to follow, or gone
 
+Area: merging. Status: fixed.
+
 **Found by** the reviews of merges and of endurance.
 
 **How it showed.** A dropped member needed a person's act to follow a closing in three cases, though the proof had existed:

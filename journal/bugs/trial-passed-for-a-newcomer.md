@@ -1,5 +1,7 @@
 # A member who was following an offer passed for a newcomer
 
+Area: merging. Status: fixed.
+
 **Found by** `left_call_gains_a_companion`, at `1f999ad7`: "peer 6 opened unasked beside peer 0". The alarm was true. A later change of timing hid it.
 
 **How it showed.** A newcomer opened a channel's call beside a restarted member of a frozen one, which breaks promise 4.

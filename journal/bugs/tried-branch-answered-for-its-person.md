@@ -1,5 +1,7 @@
 # A branch that a device was only trying answered at the gate of its own
 
+Area: merging. Status: fixed.
+
 **Found by** `left_call_gains_a_companion`, on seed 7: a wait of 10,034 ms, where the limit is 10,000.
 
 **How it showed.** Somebody who had regrouped alone knocked at a member of the call that had gone on. That member was trying a successor whose founder had just hung up. It answered from there, that it had no quorum, and the merge lost a second.

@@ -1,5 +1,7 @@
 # Knocks, probes and resends had no common limit
 
+Area: transport. Status: partly fixed.
+
 **Found by** the review of failures on radios, and the fault search on HaLow. Traced by naming every packet on the simulated air.
 
 **How it showed.** Fourteen on HaLow who restarted together offered the radio 150 to 300% for as long as the run lasted. Of 100 fresh

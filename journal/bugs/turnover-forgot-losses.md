@@ -1,5 +1,7 @@
 # A turnover hid what the log had lost, and a live copy read as damaged
 
+Area: log. Status: fixed.
+
 **Found by** a developer (a model), from reading.
 
 **How it showed.** Damage and `lost` rows went with their files. A form from `log --json` had no remark on files that were gone. A copy of a running log could have "lost its end".

@@ -1,5 +1,7 @@
 # Talkers who waited to draw a key were taken for lost (partly mended)
 
+Area: transport. Status: partly fixed.
+
 **Found by** `a_camp_of_sixty_keeps_time_as_twenty_talkers_draw_keys` in `channels`, after other changes of timing: 531 ms.
 
 **Cause.** Beside a revoked member, a large camp's talkers take turns to draw keys after each view. Their listeners complained of that silence and sought bridges.

@@ -1,5 +1,7 @@
 # A roster made two channels of one, in silence
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Two rows had `TAC-1` in Latin letters and two in Cyrillic, or two `İTFAİYE` and two `itfaiye`. `enrol` made two channels and pointed out nothing. So it did for `MED-1` beside `MED1`.

@@ -1,5 +1,7 @@
 # One card on two tablets forked an evenly split call
 
+Area: membership. Status: fixed.
+
 **Found by** the fourth tester of the core, with real processes.
 
 **How it showed.** A channel of four split in half. A spare tablet with a card of the far half came on, passed for that member

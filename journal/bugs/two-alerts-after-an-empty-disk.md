@@ -1,5 +1,7 @@
 # One sender had two standing alerts, and a roll call passed for ended
 
+Area: messages. Status: partly fixed.
+
 **Found by** a tester (a model), in the records of two random rounds with real processes.
 
 **How it showed.** 1. A sender came back on an empty disk, and raised an alert before its last was given back. Both then stood on every screen. By reading, the old one's answers also kept the new one from going to more calls.

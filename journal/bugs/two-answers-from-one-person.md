@@ -1,5 +1,7 @@
 # After a restart, a confirmed no counted as the deciding yes
 
+Area: membership. Status: fixed.
+
 **Found by** two testers (models), one with commands and one at the page.
 
 **How it showed.** Bob says yes, restarts, is asked again and says no. That exits with 0. One more yes expels Xan "on the word of" Bob. The other way round, he alone saw a majority.

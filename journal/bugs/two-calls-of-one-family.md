@@ -1,5 +1,7 @@
 # A crash hung up the call that the person had joined, and kept a call of one
 
+Area: storage. Status: fixed.
+
 **Found by** the tester of the core, with real processes.
 
 **How it showed.** Somebody who had regrouped was given a ticket for the team's call. After a crash their peer signed a leave there, and was live alone.

@@ -1,5 +1,7 @@
 # Of two cards in one picture, the page took one
 
+Area: screens. Status: fixed.
+
 **Found by** a tester (a model), on the page in Chromium.
 
 **How it showed.** A picture with two cards' codes, as on the printed sheet, made the tablet one of the two people, with no question.

@@ -1,5 +1,7 @@
 # The check from outside raised two false alarms, and one of its rules hid a real one
 
+Area: testing. Status: fixed.
+
 **Found by** [the check with real processes](../promise-check.md#alarms-that-broke-no-row), at `bc71fc4` and `c6e5d78`.
 
 ## A backlog

@@ -1,5 +1,7 @@
 # After a blackout, two newcomers take each other for their hosts
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes. It came with [an earlier fix](cancels-slipped-through-a-merge.md).
 
 **How it shows.** A member of a regroup invites two newcomers on fresh tickets. The other side then cancels its tickets, and the regroup has a blackout.

@@ -1,5 +1,7 @@
 # Two offices that wrote one file lost a revocation
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model). Two offices backed up to one file at once, or gave one to `revoke --out`. Both exited with 0, and the file lacked a revocation. No fault was needed.
 
 **Cause.** The earlier fix looked whether the file's number had changed, and then renamed. Both could look before either renamed. And after two replacements the number was back, so a slow office saw no change.

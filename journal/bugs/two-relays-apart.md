@@ -1,5 +1,7 @@
 # Two members who needed two relays stayed deaf to each other
 
+Area: transport. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Five stood in a ring, and a sixth reached only one of them. All were live, and one got none of another's frames for as long as was watched.

@@ -1,5 +1,7 @@
 # A newcomer who tried again could not be voted on for 10 s
 
+Area: membership. Status: fixed.
+
 **Found by** the tester of the core.
 
 **How it showed.** With `--ask`, two votes about one device were open. `vote yes` could answer the dead one, and then refused to answer the

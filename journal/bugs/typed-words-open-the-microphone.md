@@ -1,5 +1,7 @@
 # Typed words opened the microphone
 
+Area: screens. Status: fixed.
+
 **Found by** testers (models).
 
 **How it showed.** Over a slow link, `t` and the first letters of a text reached the terminal together. No text was sent, and a later `o` left the microphone open.

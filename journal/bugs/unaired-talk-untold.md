@@ -1,5 +1,7 @@
 # A gateway dropped talk, and its speaker was told nothing
 
+Area: equipment. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** The frequency was busy for 37 s. Half of a message of 12 s was never aired. `say` exited with 0, and no `not_heard` came.

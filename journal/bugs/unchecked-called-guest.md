@@ -1,5 +1,7 @@
 # Card holders were called guests
 
+Area: organisation. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** Logs marked card holders `guest` after a short cut, in a storm, and once the log's own device had taken a card. An alert that came with a return was a guest's. In a crowd the mark stood for minutes.

@@ -1,5 +1,7 @@
 # One unreadable file stopped the peer
 
+Area: storage. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** EIO on `calls/notices`, on its copy or on one record gave status 23, and named no file. The

@@ -1,5 +1,7 @@
 # A speaker that lost its seat went back to those who were dropped before it
 
+Area: secrecy. Status: fixed.
+
 **Found by** the check from outside, for half a second, and set aside as a limit. A tester (a model) then showed it for all of a run's 20 s.
 
 **How it showed.** Xan is dropped, in a view that Sue installs. Sue is then dropped too, and can get no new seat. Xan hears her again.

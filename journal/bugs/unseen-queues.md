@@ -1,5 +1,7 @@
 # Control filled a radio, and nobody saw the queue
 
+Area: transport. Status: partly fixed.
+
 **Found by** the fault search on radios and caps, and the review of large calls.
 
 **How it showed.** Fourteen teams on a Wi-Fi with no multicast played 8% of their frames, and sixteen with slow multicast 5%.

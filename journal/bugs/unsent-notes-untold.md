@@ -1,5 +1,7 @@
 # A hang-up or End shift did not say what had not left
 
+Area: messages. Status: fixed.
+
 **Found by.** A tester (a model).
 
 **How it showed.** 1. An answer to a roll call was lost with a hang-up, unsaid. 2. `muster leave` said nothing if no reader was in touch. 3. No screen told of an unsent cancel. 4. End shift deleted a text whose readers had all dropped out.

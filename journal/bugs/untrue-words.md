@@ -1,5 +1,7 @@
 # Commands said what was not so
 
+Area: screens. Status: fixed.
+
 **Found by** the trial of a deployment.
 
 Each was met by using the commands as a new user would.

@@ -1,5 +1,7 @@
 # Small faults between two releases
 
+Area: storage. Status: fixed.
+
 **Found by** the third tester of the operator's tools.
 
 **How it showed.** After a blackout, a ticket of a call that asks admitted no newcomer of the other release. The new `notice`

@@ -1,5 +1,7 @@
 # The upgrade judged guests anew, and wrongly both ways
 
+Area: storage. Status: fixed.
+
 **Found by** a tester (a model), with real processes. It came with [an earlier fix](guests-line-was-lost.md), and was never released.
 
 **How it showed.** After the upgrade from 0.6.0, a guest whose host had since been expelled was shown as on the air, but got no text, and its alert reached nobody. So could one whose host had hung up.

@@ -1,5 +1,7 @@
 # A home of 0.1.0 that was upgraded on a full disk was off the air
 
+Area: storage. Status: fixed.
+
 **Found by** the last tester of the operator's tools. The second release has it too.
 
 **How it showed.** She heard nobody. If her call was the one to merge, it withdrew after 15 s, and she then needed a new ticket.

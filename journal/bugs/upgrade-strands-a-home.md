@@ -1,5 +1,7 @@
 # The upgrade could strand a home
 
+Area: storage. Status: fixed.
+
 **Found by** the review of the operating system's edge.
 
 **How it showed.** A home of format 1 whose last notice was torn was refused, after `format` had become 2, so

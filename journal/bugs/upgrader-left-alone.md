@@ -1,5 +1,7 @@
 # One who upgraded with a team could be left alone
 
+Area: storage. Status: fixed.
+
 **How it showed.** `a_team_of_format_4_finds_itself_again_with_its_bars_and_its_waits` failed once in a whole run of the tests, after 45 s. With thirty copies at once on sixteen cores,
 and a wait of 8 s, 10 of 577 runs failed. Each of four starts founds a successor, and three know only Ann's address. Cat stayed live and alone, with no refusal.
 

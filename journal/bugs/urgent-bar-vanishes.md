@@ -1,5 +1,7 @@
 # The urgent bar vanished with its speaker
 
+Area: screens. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** Ana made an urgent press and her device died. Her name left the bar 1.9 s later, and `status` kept no trace.

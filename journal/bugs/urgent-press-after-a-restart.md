@@ -1,5 +1,7 @@
 # A restarted gateway's urgent press was taken for its last
 
+Area: equipment. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** A gateway whose first transmission was urgent crashed, came back, and did the same. The second press gave no siren and no

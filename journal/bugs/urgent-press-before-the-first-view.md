@@ -1,5 +1,7 @@
 # A newcomer on a slow disk was not told of an urgent press
 
+Area: messages. Status: fixed.
+
 **Found by** `an_urgent_press_with_no_sound_reaches_somebody_who_comes_later`, which failed once on a loaded machine.
 
 **How it showed.** The newcomer played the speaker's frames, and printed no `urgent`.

@@ -1,5 +1,7 @@
 # One urgent press was logged twice
 
+Area: log. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** After a cancel within 2 s, on a tablet that changed hands while the alert stood, and on the form beside a returner's log.

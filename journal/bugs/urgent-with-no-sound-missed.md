@@ -1,5 +1,7 @@
 # An urgent press with no sound was lost to whoever missed its start
 
+Area: messages. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 **How it showed.** With a failed microphone or a paused gateway, a listener who was out of range for 3 s, or joined during the

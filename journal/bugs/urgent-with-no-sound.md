@@ -1,5 +1,7 @@
 # An urgent press with no sound was logged, and reached nobody
 
+Area: messages. Status: fixed.
+
 **Found by** the tester of the clients.
 
 **How it showed.** With a failed microphone, or a gateway's source in a pause, `talk --urgent` gave the speaker an event and a row

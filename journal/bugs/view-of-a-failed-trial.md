@@ -1,5 +1,7 @@
 # Two merges that nothing could finish
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search.
 
 | How it showed | Cause | Fix | Test in `found` |

@@ -1,5 +1,7 @@
 # Views came faster than a site could download them
 
+Area: transport. Status: partly fixed.
+
 **Found by** `camp_returns` in `found`, whose seed 6 failed after other changes of timing.
 
 **How it showed.** While the call formed, three people on the slow radio waited over 10 s to be heard. That radio was full for eleven seconds, with nobody talking.

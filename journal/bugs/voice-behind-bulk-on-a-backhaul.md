@@ -1,5 +1,7 @@
 # Open: a change of the list costs audio behind a slow backhaul
 
+Area: transport. Status: open.
+
 **Open,** with the marked tests `backhaul_control` and `backhaul_control_two_camps`. **Found by** the fault search, and the review of its failures on thin links.
 
 **How it shows.** Four of ten join together across 450 kbit/s, and those on the far side miss up to 2.5 s of a talker, on 17 seeds of 48.

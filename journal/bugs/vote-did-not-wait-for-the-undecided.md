@@ -1,5 +1,7 @@
 # A vote was lost while somebody whose yes would carry it was away
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** With two yeses and one no of five, the last voter restarted and was dropped for 4 s. The question was lost.

@@ -1,5 +1,7 @@
 # A vote went to another call than the one that asked
 
+Area: screens. Status: fixed.
+
 **Found by** the second tester of the clients.
 
 **How it showed.** Beside `up`, with a call by ticket too, `muster vote` said that no vote was open while a channel had one. If

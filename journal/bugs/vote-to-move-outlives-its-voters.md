@@ -1,5 +1,7 @@
 # A vote to move outlived its voters, and held up a merge
 
+Area: merging. Status: fixed.
+
 **Found by** the fault search, and again by `left_call_gains_a_companion` after a change of timing.
 
 **How it showed.** Two calls stayed apart for 11 s after a heal, though all of one had their silent seats in the other.

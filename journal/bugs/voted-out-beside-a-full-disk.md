@@ -1,5 +1,7 @@
 # Somebody whom everybody had voted out heard on, beside a full disk
 
+Area: secrecy. Status: fixed.
+
 **Found by** the tester who tried to break the fixes of secrecy.
 
 **How it showed.** In a call of three with one full disk, both others said yes. The subject played 50 frames a second until the

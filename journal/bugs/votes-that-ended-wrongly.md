@@ -1,5 +1,7 @@
 # Votes that ended otherwise than their people had decided
 
+Area: membership. Status: fixed.
+
 **Found by** a tester (a model), with real processes. The tests are in `crates/lab/tests/secrecy/answers.rs`, and each failed without its fix.
 
 | How it showed | Cause | Fix | Test |

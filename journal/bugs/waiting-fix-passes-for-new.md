@@ -1,5 +1,7 @@
 # A fix that had waited on its way from gpsd passed for new
 
+Area: messages. Status: fixed.
+
 **Found by** a tester (a model), with a real gpsd.
 
 **How it showed.** The peer was stopped, or its link to gpsd was out, and the receiver lost its fix meanwhile. An alert then gave a fix of 40 s as 0 to 2 s old.

@@ -1,5 +1,7 @@
 # An entrant waited 3 s for a Welcome that all had erased
 
+Area: membership. Status: fixed.
+
 **Found by** `too_many_half_on_one_radio` in `found`, on about one seed of eight.
 
 **How it showed.** A join took over 10 s, the last three on a radio with room.

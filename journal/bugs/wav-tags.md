@@ -1,5 +1,7 @@
 # `say` refused a WAV whose tags say SHERIFF
 
+Area: voice. Status: fixed.
+
 **Found by** a tester (a model), with real processes.
 
 **How it showed.** With the artist COUNTY SHERIFF after the sound, `say` gave *it is not a WAV file*. A cover picture of 1.5 MB was refused too.

@@ -1,5 +1,7 @@
 # `say` garbled piped WAVs, and said some as silence
 
+Area: voice. Status: fixed.
+
 **Found by** two testers (models), with real processes.
 
 **How it showed.** Of two WAVs from `ffmpeg`'s pipe, the second was played at the first one's rate: 6 s became 3.4. A stereo WAV whose sides were in opposite phase was sent as silence. Both ended with status 0.

@@ -1,5 +1,7 @@
 # Ways out of a frozen call led nowhere
 
+Area: merging. Status: fixed.
+
 **Found by** the trial of a deployment, and the work on the minority.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # The screens were wrong about who hears
 
+Area: screens. Status: fixed.
+
 **Found by** the trial of a deployment.
 
 **How it showed.**

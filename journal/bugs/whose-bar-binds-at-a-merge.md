@@ -1,5 +1,7 @@
 # A merge could not tell a majority's bar from that of a few
 
+Area: merging. Status: fixed.
+
 **Found by** testers (models), with real processes. It follows [an earlier fix](a-few-decided-for-all-at-a-merge.md), whose conditions had been patched against each other.
 
 | How it showed | Test, in `crates/lab/tests/secrecy/answers/merges.rs` |

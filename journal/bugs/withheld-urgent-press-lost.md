@@ -1,5 +1,7 @@
 # An urgent press with no sound was lost if the microphone was withheld
 
+Area: messages. Status: fixed.
+
 **Found by** a test that followed a lead from the tester of the clients.
 
 **How it showed.** A silent gateway made an urgent press while a barred member had a seat. That member was put out 3 s later, and nobody got the press.

@@ -1,5 +1,7 @@
 # A talker that woke was held for a second
 
+Area: transport. Status: fixed.
+
 **Found by** the fault search.
 
 **How it showed.** A paused member woke, was reseated, and stayed mute for 620 ms more, on links with no radio.
