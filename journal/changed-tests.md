@@ -1319,3 +1319,8 @@ A third tester, which wrote none of the product, read these.
 | `49a67489`, waits in the browser tests | **As strict.** No assertion or limit changed. No browser test now gives a command between a call's start and its first save |
 | The judge's own: `orders_in_turmoil` answers until no order waits | **As strict.** It still wants every count complete. On seed 880031 the old story broke 7 of 156 claims, and the new none, on one build. Nobody else has judged it |
 | The judge's own: promises M144 and N263 | They follow the manual. No rule judges either |
+| `869ac4d5` and `0fea82b8`, waits in seven tests | **As strict,** but that a text's `away` may now be empty for a moment. Its first list must still be whole |
+| `957ab3e7`, an error in a page fails its test after the other clean-ups | **As strict.** With Node 20, a hook that another hook adds does run, and its rejection fails the test: tried on a test of two lines |
+| A test of recordings is left out on Windows | **As strict on Linux.** Wine refuses to delete the folder of an open file, so the scene could not be set |
+| The lab catches a count that leaves out the dropped | **Stricter.** One rule more, with a sabotage of its own. Read, not run |
+| The posts of 1,500 calls are of 216 bytes, and have pulses | **As strict.** The load grew and the limits stayed |

@@ -110,3 +110,56 @@ The old lead of a text that never came has no record to trace. No text went miss
 - A long text seemed to cost 2 s of speech over TCP on a narrow path. The tester's filter had measured packets that the kernel had yet to cut up.
 - A leaver seemed to be stranded in 3 dead spots. It had given up its ticket after 8 s out of reach, as the manual says.
 - On seed 30000000960311 a count seemed to leave out a reader who had rejoined. Most likely the checker had held it against a later list of the same instant. The seed passes on a build in which that is mended, and whose run ends in the same way but is not the same throughout.
+
+## A third tester
+
+Another model, which had written none of the code, checked the upgrade, the packages and Windows. It was also the first to use the pages for orders, the board and deputies by hand, in Chromium, at 1180 and 360 pixels.
+It ran real processes in network namespaces, on the release build of `33818465`. It judged answers and not times.
+
+### Upgrades and systems
+
+| Check | Result |
+| --- | --- |
+| The 35 saved homes of formats 1 to 8: converted whole, killed at each write, with no space from each write on, and on a full tmpfs | 1,668 conversions. Each interrupted one, started again, showed the calls, notes, notices and log rows of a whole one, and its log verified |
+| The same homes, beside what 0.7.0 shows of them | One difference, which the changelog has: a guest of the expelled is no longer under `barred` |
+| 0.7.0's 415 commands and options, and 1,259 statuses and JSON fields of one story | All are there, but for the 21 of the log's `present` row, which this run did not bring about |
+| `cargo install --git` from a local address, and the package under a root of its own | They call each other, and `muster demo` holds |
+| `.ci/windows` | The calls with Linux passed, and 599 of 600 tests. **It failed** on one that deletes the folder of an open file, which is now left out there. It was not run again |
+| 13 reproductions of troubles with networks | All right, once each |
+| The second checker of records, taught wire 7 | Two rounds, nothing broken, 32 of 32 forgeries caught. It saw 156,000 sealed datagrams, and none with the old first bytes. Blind to a part of the counter it raised 43,100 alarms, and to a part of a multicast's nonce 71 |
+
+The homes were started alone, so this shows what they keep, and not that they meet again. A kill is no power cut: unsynced writes survive it.
+
+### Finds
+
+| Steps | What came of them | Now |
+| --- | --- | --- |
+| Three orders stand, and a reader is switched off. Cancel two, and merge both logs | **The ICS 309 lacked one cancel** | Mended |
+| Replace an order | The ICS 309 said that the new one was replaced with itself | Mended |
+| The sender's peer hangs as the page sends an order, and then dies | **The order was lost, and the page came back without a word** | Mended: a card says that it may not have been sent |
+| A card has no channel, or a deputy takes somebody off their only one | *Everybody has acknowledged it*, while it sounded there | The words now say that they are not counted. `complete` still leaves them out |
+| An order ends, a deputy makes a channel, and the sender restarts | Its last count gained a team that was *not heard from* | Mended |
+| A voice of just 15 s | Refused as too long | Mended |
+| Two of three card holders and a guest; or a revoked device in a call of two | The board said that all were present | Mended |
+| Search the board for somebody who is present | Nothing, though the box offered to find a person | The box now says *the missing* |
+| A long order on a small phone | Acknowledge covered all but two lines | Mended |
+| The same, once acknowledged | Its card cannot be put away, and leaves 80 pixels for the rest | **Open** |
+| A deputy moves somebody who has read an alert | It stands on for them after its cancel, and says that *its sender* is out of the call | The words are mended. It still stands until they clear it |
+| Close the period | Neither the question nor the reply says that walk-ins' cards end | The question now says so |
+
+### What held
+
+- No guest, walk-in or assigned person stood in for an absent card holder in a count, through moves, a closing and a revocation.
+- The next shift on a tablet was sounded again. A handset showed and acknowledged an order. A recorder aired a voice of 3 s and of 10 s twice.
+- On a full disk, orders, cancels and acknowledgements exited with 23, and no deed that was confirmed was lost.
+- The board turned amber 9 s after a cut. It stayed green through 25 s of 3% loss, and after each member's restart.
+- A walk-in's code went through Chromium's fake camera, and they were on the air in 7 s. Sheets, `org take`, a revoked deputy and the metrics' text did as the manual says.
+- `muster report` had no name, channel, text, address or whole id, in 317 lines from five peers.
+
+**Not tried:** a real camera, phone or radio; Prometheus; orders behind a carrier; more than nine devices; and whether the page's siren can be heard.
+
+### Wrong guesses
+
+- A recorder seemed to air the siren and never the voice: 0.7 s of sound in 12 s. That was one run on full cores. Three longer ones had the whole voice, twice.
+- A deputy seemed to be told *Saved* on a full disk. Two small deeds were taken, and were there after a kill, though peers held them too. With nobody in reach, 14 of 14 were refused.
+- The mend for a lost order seemed not to work. The script looked for *not* in lower case.
