@@ -1324,3 +1324,8 @@ A third tester, which wrote none of the product, read these.
 | A test of recordings is left out on Windows | **As strict on Linux.** Wine refuses to delete the folder of an open file, so the scene could not be set |
 | The lab catches a count that leaves out the dropped | **Stricter.** One rule more, with a sabotage of its own. Read, not run |
 | The posts of 1,500 calls are of 216 bytes, and have pulses | **As strict.** The load grew and the limits stayed |
+| `ceb0efea`, two tests of those who are let back | **As strict.** One lost its control, since the call that it left out is gone. With the withholding turned off in `shut_out`, both fail |
+| `00c074dc`, a ticket beside a heedless leader; `2b4c2867`, a sleeper's alert | **Stricter:** a mark is gone. **No wider:** the two new marks are on new tests |
+| `d85890c7`, the chain's file; `945ba9c7`, a watcher who was long away | **Stricter:** 11 MB for 17, and a wait that lets the bug show, by its author's word |
+| `ce854acf`, a scrolled page and a press's end | **Stricter** in the first. In the second the button may now take longer to return, and the assertion stands |
+| `0a4a88b1`, an expelled member hangs up and is not killed; waits for a view in five command tests | **As strict.** Only the scenes changed. That story no longer kills anybody just after an expulsion |

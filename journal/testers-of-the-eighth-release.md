@@ -158,6 +158,24 @@ The homes were started alone, so this shows what they keep, and not that they me
 
 **Not tried:** a real camera, phone or radio; Prometheus; orders behind a carrier; more than nine devices; and whether the page's siren can be heard.
 
+### On later builds
+
+These were debug builds, and the mends above were tried on them, but for the question of a closing, which was only read.
+
+| Build | Tried | Result |
+| --- | --- | --- |
+| `2b4c2867` | `orders_in_turmoil` and `deputies_in_turmoil`; 0.7.0's options and fields; 570 conversions; `say` to a muted call | All held. A message that was refused was not played later |
+| `f3204d58` | 236 conversions | None differed |
+| `f3204d58` | Two recorded rounds, with 13,672 checks | **28 alarms,** below. The checker missed one forgery of 29 |
+| `33818465` | The same two seeds | No alarm, but a seed does not fix a round's faults, and these were milder. It missed one forgery of 32 |
+
+Both rounds ended in a frozen call, which a regroup mended. None of the alarms is of safety, and only the first of each kind was read.
+
+- **Two of four came back with empty disks** (2 alarms of progress, 10 of texts). A text never reached those two, and its count named them as dropped.
+- **Of six, two regrouped in a split and two others restarted** (16 alarms of late texts). A text waited 36 s, until the rest had followed, and then reached all.
+
+The manual states both limits. The forgery that was missed, both times, strikes the joins from a returner's log. That was not traced.
+
 ### Wrong guesses
 
 - A recorder seemed to air the siren and never the voice: 0.7 s of sound in 12 s. That was one run on full cores. Three longer ones had the whole voice, twice.
