@@ -56,8 +56,8 @@ Each of the 477 rows has a new source, and the 41 that had no such column have o
 It misses three: M126's `muster7` (the page says the digit after `muster`), M128's two release numbers, and N15's 129 (the page says over 128).
 That the pages say the rest of each row was judged by their writer alone.
 
-Two rows already disagreed with the old manual, and are left as they are. M144 says that a merge takes along whoever used a ticket before its cancel, which since 0.8.0 needs a *Let in*.
-N263 says 33 MB of kept rows, and the deputies' 4 MB make that 37.
+Two rows already disagreed with the old manual, and have since been brought up to date. M144 said that a merge takes along whoever used a ticket before its cancel, which since 0.8.0 needs a *Let in*.
+N263 said 33 MB of kept rows, and the deputies' 4 MB make that 37.
 
 ## What was dropped
 
