@@ -166,3 +166,8 @@ One run of `33818465` was profiled, on six cores that others used too. The table
 
 No function of ours has over 1.5%. Only the curves grow in the heal, and to do without them altogether would gain a ninth, where the heal asks for three times the usual work.
 So no cut that keeps the bytes is in sight. Fewer packets in that second are still the lever.
+
+## The third table
+
+The question for the same eighty hosts: is the released program better or worse than 0.7.0 on the whole fleet? The two have never taken turns there, and the second table could not rule out a regression.
+One machine cannot say, since a third of the fleet is already too much for it.
