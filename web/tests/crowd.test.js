@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { button, confirm, eventually, isUsable, Peer, PHONE, sees, shoot, TABLET } from "./rig.js";
+import { resize } from "./sight.js";
 
 /** @import { Page } from "playwright-core" */
 
 /** Nothing covers or clips them, at either size. @param {Page} page @param {(string | RegExp)[]} texts */
 async function keepsInView(page, ...texts) {
   for (const viewport of [PHONE, TABLET]) {
-    await page.setViewportSize(viewport);
+    await resize(page, viewport);
     await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
     for (const text of texts) {
       const shown = page.getByText(text).filter({ visible: true }).first();

@@ -5,6 +5,7 @@ import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { aim, button, confirm, enrol, eventually, Peer, sees, tapAt } from "./rig.js";
+import { resize } from "./sight.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -179,14 +180,17 @@ test("what does not fit is counted, and a small screen keeps a question beside i
       [360, 640],
       [844, 390],
     ]) {
-      await page.setViewportSize({ width, height });
+      await resize(page, { width, height });
       if (process.env.SHOTS)
         await page.screenshot({ path: `${process.env.SHOTS}/${width}${parts.length}.png` });
-      const frame = await page.locator("dialog[open]").boundingBox();
       for (const part of parts) {
-        const own = await page.locator(`dialog[open] ${part}`).boundingBox();
-        const isInside =
-          own && frame && own.y >= frame.y && own.y + own.height <= frame.y + frame.height;
+        // In one look, since a notice may move both.
+        const [own, frame] = await page
+          .locator(`dialog[open] ${part}`)
+          .evaluate((it) =>
+            [it, it.closest("dialog")].map((box) => box?.getBoundingClientRect().toJSON()),
+          );
+        const isInside = own.height > 0 && own.top >= frame.top && own.bottom <= frame.bottom;
         assert.ok(isInside, `${part} at ${width}: ${JSON.stringify([own, frame])}`);
       }
     }

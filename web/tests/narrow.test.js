@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { button, enrol, PHONE, pressUrgent, sees, shoot } from "./rig.js";
+import { resize } from "./sight.js";
 
 /** @import { Page } from "playwright-core" */
 
 /** All the text of each shows, at both widths. @param {Page} page @param {string[]} selectors */
 async function isWhole(page, ...selectors) {
   for (const viewport of [{ width: 360, height: 640 }, PHONE]) {
-    await page.setViewportSize(viewport);
+    await resize(page, viewport);
     for (const selector of selectors) {
       const clipped = await page.locator(selector).evaluate((element) => {
         const box = element.getBoundingClientRect();

@@ -12,6 +12,7 @@ import { fileURLToPath } from "node:url";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
 import { heedRefusals } from "./aiming.js";
+import { resize } from "./sight.js";
 import { recordGiven, recordOutput, synthesize } from "./speech.js";
 
 /** @import { TestContext } from "node:test" */
@@ -262,7 +263,7 @@ export async function shoot(page, name) {
   if (!process.env.SHOTS) return;
   mkdirSync(process.env.SHOTS, { recursive: true });
   for (const [size, viewport] of Object.entries({ phone: PHONE, laptop: LAPTOP, tablet: TABLET })) {
-    await page.setViewportSize(viewport);
+    await resize(page, viewport);
     await page.screenshot({ path: join(process.env.SHOTS, `${name}-${size}.png`) });
   }
 }
@@ -271,7 +272,7 @@ export async function shoot(page, name) {
 export async function isUsable(page) {
   await page.evaluate(axe.source);
   for (const viewport of [PHONE, TABLET]) {
-    await page.setViewportSize(viewport);
+    await resize(page, viewport);
     const faults = await page.evaluate(async () => {
       const rules = { "color-contrast-enhanced": { enabled: true } };
       /** @type {import("axe-core").AxeResults} */

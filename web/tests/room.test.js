@@ -16,7 +16,7 @@ import {
   shoot,
   TABLET,
 } from "./rig.js";
-import { inSight } from "./sight.js";
+import { inSight, resize } from "./sight.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -26,7 +26,7 @@ const SMALL = { width: 360, height: 640 };
 async function doubleText(page) {
   const browser = await page.context().newCDPSession(page);
   await browser.send("Page.setFontSizes", { fontSizes: { standard: 32, fixed: 26 } });
-  await page.setViewportSize(LAPTOP);
+  await resize(page, LAPTOP);
   await page.waitForFunction(() => getComputedStyle(document.documentElement).fontSize === "32px");
 }
 
@@ -40,7 +40,7 @@ test("channels whose names differ only at the end can be told apart at every siz
   await sees(page, `Hold to talk on ${south}`);
   const names = [page.locator("#talk .headline"), page.locator("#channels bdi").last()];
   for (const size of [SMALL, PHONE, TABLET, LAPTOP]) {
-    await page.setViewportSize(size);
+    await resize(page, size);
     await inSight(`names-${size.width}`, ...names);
   }
   await doubleText(page);
@@ -54,7 +54,7 @@ test("a small phone shows who rings, the whole QR code, and what a search finds"
   const [ana, ben] = enrol(t, "Ana,A-1,", "Maria Fernanda Albuquerque,MEDIC-12,");
   await ben.up(await ana.up());
   const [page, bens] = await Promise.all([ana.page(), ben.page()]);
-  await page.setViewportSize(SMALL);
+  await resize(page, SMALL);
   await button(page, "Start a call").tap();
   await button(page, "Invite").tap();
   await inSight("qr-small", page.locator("#invitation canvas"), button(page, "Back"));

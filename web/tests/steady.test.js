@@ -5,6 +5,7 @@ import { spawn } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { aim, button, enrol, LAPTOP, MUSTER, Peer, sees, shoot, tapAt, vote } from "./rig.js";
+import { resize } from "./sight.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -99,7 +100,7 @@ test("neither a long line of speakers nor an alarm moves a tile", async (t) => {
   );
   await ben.up(await ana.up());
   const [page, bens] = await Promise.all([ana.page(), ben.page()]);
-  await page.setViewportSize(LAPTOP);
+  await resize(page, LAPTOP);
   await button(page, "MED-1 2 on the air").tap();
   await button(bens, /^SEARCH.* 2 on the air/).tap();
   await sees(page, "Hold to talk on MED-1");

@@ -21,6 +21,7 @@ import {
   TABLET,
   vote,
 } from "./rig.js";
+import { resize } from "./sight.js";
 
 /** @param {import("node:test").TestContext} t */
 async function callOfFive(t) {
@@ -224,7 +225,7 @@ test("sixteen channels leave a callsign whole and a missed ring in sight", async
   await ben.start("join", "TAC-1", "--audio=synthetic", `--via=${ana.ask("status").listen}`);
   await sees(page, /: LOGISTICS-12/);
   for (const size of [TABLET, LAPTOP]) {
-    await page.setViewportSize(size);
+    await resize(page, size);
     const faults = await page.evaluate(() => {
       const box = (/** @type {string} */ it) => document.querySelector(it)?.getBoundingClientRect();
       const text = document.createRange();
@@ -241,7 +242,7 @@ test("sixteen channels leave a callsign whole and a missed ring in sight", async
 test("at 200% a vote and a notice leave room for a ticket's code", async (t) => {
   const ana = await new Peer(t, "Ana").start("call", "--ask");
   const page = await ana.page({ microphone: "refused" });
-  await page.setViewportSize({ width: TABLET.width / 2, height: TABLET.height / 2 });
+  await resize(page, { width: TABLET.width / 2, height: TABLET.height / 2 });
   await ana.invite("Xi");
   await Promise.all([sees(page, /Let Xi/), sees(page, "The microphone was refused")]);
   await button(page, "Invite").press("Enter");

@@ -18,6 +18,7 @@ import {
   sees,
   tapAt,
 } from "./rig.js";
+import { resize } from "./sight.js";
 
 /** @param {Peer} peer @returns {string[]} */
 const unread = (peer) =>
@@ -44,7 +45,7 @@ test("with Texts open, a text is either in sight or unread", async (t) => {
   const ana = await new Peer(t, "Ana").start("call");
   const ben = await ana.admit("Ben");
   const page = await ben.page();
-  await page.setViewportSize(PHONE);
+  await resize(page, PHONE);
   for (let number = 0; number < 12; number++) ana.ask("text", `old ${number}`);
   await button(page, "Texts (12)").tap();
   await eventually("the first is read", () => !unread(ben).includes("old 0"));
