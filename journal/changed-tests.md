@@ -1329,3 +1329,15 @@ A third tester, which wrote none of the product, read these.
 | `d85890c7`, the chain's file; `945ba9c7`, a watcher who was long away | **Stricter:** 11 MB for 17, and a wait that lets the bug show, by its author's word |
 | `ce854acf`, a scrolled page and a press's end | **Stricter** in the first. In the second the button may now take longer to return, and the assertion stands |
 | `0a4a88b1`, an expelled member hangs up and is not killed; waits for a view in five command tests | **As strict.** Only the scenes changed. That story no longer kills anybody just after an expulsion |
+
+Another model, which wrote none of the product or of these tests, read the rest of the last changes for 0.8.0. It ran none of the Rust or browser tests.
+
+| Change | Verdict |
+| --- | --- |
+| `eb03fd49`, `orders_in_turmoil` answers until no order waits | **As strict on counts,** which must still all be complete and true. It could hide one thing: an `acknowledge` that exits with 0 and does nothing is now tried again. The old story caught that only if just one order waited, and the commands' tests still demand it |
+| `700d6dfe`, five waits for a view in command tests | **As strict.** No assertion or limit changed. Flo's wait takes only her first view, and her list must then still be herself alone. No terminal test now expels somebody whom the screen shows and the disk lacks |
+| `4b01c6f7` and `e4a42614`, the renaming | **As strict.** In the lab's checker and the command and browser tests, only names and layout differ, word by word: no number, operator or string |
+| `565c10ec`, the wire is pinned anew | **As strict.** Only names differ. No field or variant has moved |
+| `ea1e6f85`, `f323e85d`, `34fe9eda`, `47a479b9`, `d90aa896`, `005fc6c9` and `cd9ae20b` | **Stricter.** They add tests and assertions, and take none away. The test of `report` has no stuck peer, which the manual promises |
+| `ca8a0186`, promise N263 | **It was still too low.** Orders have 4 MB of their own, so the kept rows take 41 MB |
+| `9f937fe6`, the simulator reports only a timer that ended a sleep | **As the real driver does,** by reading both. It changes what a simulated peer is told, and no rule of the checker |
