@@ -1341,3 +1341,4 @@ Another model, which wrote none of the product or of these tests, read the rest 
 | `ea1e6f85`, `f323e85d`, `34fe9eda`, `47a479b9`, `d90aa896`, `005fc6c9` and `cd9ae20b` | **Stricter.** They add tests and assertions, and take none away. The test of `report` has no stuck peer, which the manual promises |
 | `ca8a0186`, promise N263 | **It was still too low.** Orders have 4 MB of their own, so the kept rows take 41 MB |
 | `9f937fe6`, the simulator reports only a timer that ended a sleep | **As the real driver does,** by reading both. It changes what a simulated peer is told, and no rule of the checker |
+| `bb25f229`, browser tests wait two frames after a resize, and one reads two boxes in one look | **As strict.** The wait is fixed, nothing is tried again, and the bounds are the same. A part with no height now fails too. A fault that lasts only those two frames would pass |
