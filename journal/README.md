@@ -233,6 +233,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 
 | Entry | Status |
 | --- | --- |
+| [A newcomer's walk](a-newcomers-walk.md) | measured |
 | [Bugs that the checks found, and why they were missed](bugs.md) | measured |
 | [Tests and checks that were made more lenient](changed-tests.md) | measured |
 | [Checks that failed by chance](checks-that-fail-by-chance.md) | measured |
