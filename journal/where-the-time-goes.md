@@ -171,3 +171,51 @@ So no cut that keeps the bytes is in sight. Fewer packets in that second are sti
 
 The question for the same eighty hosts: is the released program better or worse than 0.7.0 on the whole fleet? The two have never taken turns there, and the second table could not rule out a regression.
 One machine cannot say, since a third of the fleet is already too much for it.
+
+`f05c4af6` and `48778463` played seeds 50201 to 50203 on one new set of hosts, in the order old, new, new, old, old, new. Both were release builds.
+All six runs kept `progress` and the promises of safety, and **broke `time`.**
+
+| Each seed, in order | 0.7.0 | 0.8.0 |
+| --- | --- | --- |
+| On the air, ms: typical | 254, 249, 231 | 243, 243, 243 |
+| **The slowest 1%** | **1,700, 1,352, 1,384** | **1,298, 1,704, 1,361** |
+| Waits that never ended | 2, 4, 1 | 0, 1, 1 |
+| The longest gap, ms | 2,600, 1,860, 1,680 | 1,320, 2,420, 1,280 |
+| Violations; and those that began within 2 s of the heal | 487, 216, 97; 133, 98, 94 | 114, 292, 172; 82, 228, 161 |
+| False evictions | 1, 0, 0 | 0, 0, 0 |
+| µs of CPU for each frame | 116, 121, 118 | 119, 121, 120 |
+| % stolen: the median host | 10, 14, 10 | 12, 11, 13 |
+| The worst host | 51, 52, 48 | 54, 49, 49 |
+
+**The two cannot be told apart.** So the second table's tail was most likely its hosts', and a round of work has not moved the fleet.
+
+The middle run of 0.8.0, on seed 50203:
+
+| | `fleet` |
+| --- | --- |
+| On the air, ms: typical; slowest 1% | 243; 1,361 |
+| Times the limit of 160 | 1.5; 8.5 |
+| *Phases, ms: half; 90%; 99%; last* | |
+| Asked, to proposed | 76; 283; 599; 1,771 |
+| To chosen | 68; 132; 279; 741 |
+| To saved | 38; 137; 492; 1,223 |
+| To on the air | 45; 122; 561; 40,185 |
+| *Mean ms of the waits up to 90%; from 90 to 99%; the slowest 1%* | |
+| The whole | 276; 922; 2,206 |
+| Entrant and leader compute or send | 34; 65; 141 |
+| They wait for a core | **79; 628; 1,065** |
+| The entrant waits for its disk | 27; 170; 292 |
+| Behind an earlier view | 6; 109; 378 |
+| *% of a host's cores: half of the hosts; 90%; the most* | |
+| Computing | 20; 26; 33 |
+| In the kernel | 21; 25; 26 |
+| Idle | 39; 53; 58 |
+| Stolen | 13; 29; 49 |
+| Not idle, in its worst half second | 86; 96; 99 |
+
+**The last were last because all came at once.** Of the slowest 61 waits, 50 began in the second of the heal, when 2,200 seats are asked for together. No host was the leader's in more than seven of them.
+Their hosts lost no more time than the others'. They computed for 141 ms and waited 1,065 for a core. So what stands in the way is the work of that one second, which 75 peers do on the same four cores.
+A device in the field has its own. The lever that is left is fewer packets and signatures for each return.
+
+**Not traced:** four of the six runs, two of each build, had a wait of 41 to 43 s. Where we looked, the seat was saved within 0.7 s, and the last phase ended only near the run's end, when everybody speaks in turn.
+So it may be the measure's: a member who is silent cannot show that it is heard. We did not show that.
