@@ -137,3 +137,17 @@ test("a person whose button moves as the finger lands is refused, and taps again
   ]);
   await page.getByRole("dialog").waitFor();
 });
+
+test("a person whose button slides from under the finger taps again", async (t) => {
+  const page = await (await new Peer(t, "Ana").start("call")).page();
+  await sees(page, "Hold to talk");
+  await button(page, "Safety code").evaluate((/** @type {HTMLElement} */ it) => {
+    const slide = () => {
+      it.style.translate = "0 150px";
+      it.classList.add("slid");
+    };
+    it.addEventListener("pointerdown", slide, { once: true });
+  });
+  await button(page, "Safety code").tap();
+  assert.equal(await page.getByRole("dialog").count(), 1);
+});
