@@ -1,6 +1,6 @@
 // A second host, in a network namespace of its own, with a cable to this one that can lose packets.
 
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
@@ -24,7 +24,13 @@ export class Lan {
 
   async plug() {
     const holder = spawn("unshare", ["--net", "sh", "-c", "echo; exec cat"]);
-    this.test.after(() => holder.kill());
+    // Last of all. Left to the kernel, the cable would go during the next test, and Chromium gives
+    // up what it is loading whenever an address goes.
+    const unplug = () => {
+      spawnSync("ip", ["link", "delete", this.#cable]);
+      holder.kill();
+    };
+    this.test.after(() => this.test.after(unplug));
     await once(holder.stdout, "data");
     this.#enter = ["--net", `--target=${holder.pid}`];
     // An IPv6 address would come a moment later, and Chromium then gives up what it is loading.
