@@ -114,8 +114,8 @@ test("a handset is paired once, talks under loss, and returns after its laptop's
   await sleep(2000);
   const before = lan.traffic();
   await sleep(4000);
-  const { up, down } = lan.traffic();
-  const kilobits = [up - before.up, down - before.down].map((bytes) => bytes / 500);
+  const { up, down, at } = lan.traffic();
+  const kilobits = [up - before.up, down - before.down].map((it) => (8 * it) / (at - before.at));
   t.diagnostic(`in silence, ${kilobits.join(" kbit/s up and ")} kbit/s down`);
   assert(Math.max(...kilobits) < 80);
 

@@ -65,10 +65,10 @@ export class Lan {
     );
   }
 
-  /** The bytes that the other host has taken and sent. */
+  /** The bytes that the other host has taken and sent, and when they were counted. */
   traffic() {
     const [{ stats64 }] = JSON.parse(this.run("ip -json -statistics link show eth0"));
-    return { down: stats64.rx.bytes, up: stats64.tx.bytes };
+    return { down: stats64.rx.bytes, up: stats64.tx.bytes, at: performance.now() };
   }
 
   /** Has the other host's browsers trust the certificate at `address`. @param {string} address */
