@@ -50,31 +50,43 @@ test("with Texts open, a text is either in sight or unread", async (t) => {
   await button(page, "Texts (12)").tap();
   await eventually("the first is read", () => !unread(ben).includes("old 0"));
   assert(unread(ben).includes("old 11"));
-  await page.locator("#texts ul").hover();
+  const list = page.locator("#texts ul");
+  await list.hover();
   await eventually("all are read", async () => {
     await page.mouse.wheel(0, 60);
     return unread(ben).length === 0;
   });
   await page.mouse.wheel(0, 600);
+  await eventually("the list is at its end", () =>
+    list.evaluate((it) => it.scrollTop + it.clientHeight >= it.scrollHeight - 1),
+  );
 
   /** @param {string} text */
   const check = async (text) => {
     ana.ask("text", text);
     const words = page.locator("#texts .words", { hasText: text });
     await words.waitFor();
+    // Time to take it for read wrongly.
     await sleep(1000);
-    const [own, list] = [await words.boundingBox(), await page.locator("#texts ul").boundingBox()];
-    assert(own && list);
-    const isInSight = own.y >= list.y && own.y + own.height <= list.y + list.height;
-    assert(isInSight || unread(ben).includes(text), text);
+    const [own, frame] = await words.evaluate((it) =>
+      [it, it.closest("ul")].map((box) => box?.getBoundingClientRect().toJSON()),
+    );
+    assert(own.height > 0);
+    const isInSight = own.top >= frame.top && own.bottom <= frame.bottom;
+    if (isInSight) await eventually("it is read", () => !unread(ben).includes(text));
+    else assert(unread(ben).includes(text), text);
     return isInSight;
   };
   assert(await check("Take the north road, since the bridge is under water. ".repeat(3).trim()));
   ana.ask("alert");
   await button(page, "Acknowledge").tap();
   for (const text of ["one more", "and another"]) await check(text);
-  await page.locator("#texts ul").evaluate((list) => list.scrollTo(0, 0));
-  await sleep(300);
+  // A person's scrolling is told at once. A script's is told a frame later, and a scene that came in
+  // between would put the list back.
+  await list.evaluate((it) => {
+    it.scrollTo(0, 0);
+    it.dispatchEvent(new Event("scroll"));
+  });
   assert(!(await check("while he looks back")));
   await page.locator("#cards").getByText("while he looks back").waitFor();
 });
