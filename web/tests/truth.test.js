@@ -247,8 +247,10 @@ test("at 200% a vote and a notice leave room for a ticket's code", async (t) => 
   await Promise.all([sees(page, /Let Xi/), sees(page, "The microphone was refused")]);
   await button(page, "Invite").press("Enter");
   await page.locator("#invitation[open]").waitFor();
-  const [code, room] = await Promise.all(
-    ["#invitation canvas", "#invitation"].map((it) => page.locator(it).boundingBox()),
+  const [code, room] = await page.evaluate(() =>
+    ["#invitation canvas", "#invitation"].map((it) =>
+      document.querySelector(it)?.getBoundingClientRect().toJSON(),
+    ),
   );
   assert(code && room && code.height > 150 && code.y >= room.y, JSON.stringify({ code, room }));
   assert(code.y + code.height <= room.y + room.height);
