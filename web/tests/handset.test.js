@@ -20,6 +20,7 @@ import {
   SPEECH,
   sees,
   shoot,
+  untilSettingsSay,
 } from "./rig.js";
 import { isLoud, likeness, listen, useTone } from "./speech.js";
 
@@ -376,7 +377,7 @@ test("a handset's shift can be ended after a power cut has left its sockets open
   await sees(phone, "Muster is");
   await sleep(3000);
   lan.lose(0);
-  await laptop.up();
+  await untilSettingsSay(phone, "state", () => laptop.up());
   await sees(phone, "MED-1");
   await button(phone, "This device").tap();
   await button(phone, "End shift").tap();

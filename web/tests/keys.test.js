@@ -43,6 +43,8 @@ test("a second Space after a vote does not talk, and a later one does", async (t
   await sleep(800);
   await button(page, "Yes").press("Space");
   await button(page, "Yes").waitFor({ state: "hidden" });
+  // A hidden button keeps the focus until the next frame.
+  await page.waitForFunction(() => !document.activeElement?.matches(".yes"));
   await page.keyboard.down("Space");
   assert.equal(await settled(page), "Hold to talk");
   await page.keyboard.up("Space");

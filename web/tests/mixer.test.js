@@ -158,6 +158,7 @@ test("one press talks on several channels, and says who heard it on each", async
   await Promise.all([mia.start("up", via), sam.start("up", via)]);
   const [page, mias] = await Promise.all([dot.page(), mia.page()]);
   await button(page, "SAR-1 2 on the air").waitFor();
+  await sees(mias, "Hold to talk");
   await button(page, "MED-1 2 on the air").tap();
   const places = () =>
     page

@@ -123,6 +123,6 @@ test("a transmission is played again, and said again to whoever missed it", asyn
   await sees(returner, "Speaking: Ana");
   await eventually(
     "all of it",
-    () => cy.ask("replay", "--list").transmissions.at(-1).seconds > 2.5,
+    () => cy.ask("replay", "--list").transmissions.at(-1)?.seconds > 2.5,
   );
 });

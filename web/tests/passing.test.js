@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { button, confirm, enrol, hold, MUSTER, Peer, sees } from "./rig.js";
+import { button, confirm, enrol, eventually, hold, MUSTER, Peer, sees } from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -60,6 +60,8 @@ test("a revoked device is not named as having missed talk", async (t) => {
   await sees(page, "2 in the call.");
   await ana.admit("Gus", `--speaker=${ana.home}/gus.wav`);
   await sees(page, "3 in the call.");
+  const [own, listeners] = [ana.ask("status").device, () => ana.ask("status").calls[0].listeners];
+  await eventually("both listen", () => new Set([own, ...listeners()]).size === 3);
   await page.evaluate(remember);
   const file = join(office.home, "notices.txt");
   office.ask("org", "revoke", "B-2", `--out=${file}`);

@@ -31,6 +31,7 @@ test("the button is on the chosen channel again, and missed rings are still ther
     await ana.up(ben);
     await page.goto(ana.ask("page").address);
     await isWhole();
+    await sees(page, "Hold to talk");
     assert.equal(await page.innerText("#talk .headline"), `Hold to talk on ${channel}`);
     assert.equal(await page.innerText("#ring .state"), "1 missed");
   }

@@ -159,6 +159,20 @@ export function enrolAll(test, rows, header = "name,callsign,channels") {
   return [...rows.map(device), office];
 }
 
+/** @type {WeakMap<Page, (word: string) => void>} */
+const awaited = new WeakMap();
+
+/**
+ * Does `act`, and waits for a word with `key` on the settings' socket, which the page does not show.
+ * @param {Page} page @param {string} key @param {() => Promise<unknown>} act
+ */
+export async function untilSettingsSay(page, key, act) {
+  let hasCome = false;
+  awaited.set(page, (word) => (hasCome ||= word.includes(`"${key}":`)));
+  await act();
+  await eventually(`the settings say ${key}`, () => hasCome);
+}
+
 /**
  * Opens `address` in a browser of its own. An error in the page's code fails the test.
  * @param {TestContext} test @param {string} address
@@ -187,6 +201,10 @@ export async function browse(test, address, { microphone = "file", args = [], pr
   await heedRefusals(context);
   const page = await context.newPage();
   recordGiven(page);
+  page.on("websocket", (socket) => {
+    if (!socket.url().endsWith("/settings")) return;
+    socket.on("framereceived", ({ payload }) => awaited.get(page)?.(String(payload)));
+  });
   /** @type {Error[]} */
   const errors = [];
   page.on("pageerror", (error) => errors.push(error));

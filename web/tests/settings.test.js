@@ -6,7 +6,18 @@ import * as fs from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { button, confirm, enrol, eventually, folder, isUsable, Peer, sees, shoot } from "./rig.js";
+import {
+  button,
+  confirm,
+  enrol,
+  eventually,
+  folder,
+  isUsable,
+  Peer,
+  sees,
+  shoot,
+  untilSettingsSay,
+} from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -264,7 +275,7 @@ async function endShiftUnheard(t) {
   await sees(page, "End your shift?");
   await sleep(1500);
   ben.child?.kill("SIGSTOP");
-  await confirm(page, "End shift");
+  await untilSettingsSay(page, "restarting", () => confirm(page, "End shift"));
   await sleep(300);
   return ana;
 }

@@ -69,6 +69,7 @@ test("a quick double tap makes an urgent press, which no more taps end, nor the 
     () => page.mouse.click(talk.x, talk.y, { delay: 300 }),
   ]) {
     await act();
+    await sees(page, "Urgent is on");
     await sleep(1200);
     assert.equal(ana.ask("status").calls[0].urgent.length, 1);
   }
@@ -84,6 +85,7 @@ test("an urgent press stays on its channel when a ring is answered", async (t) =
   await pressUrgent(page);
   ben.ask("answer");
   await page.getByRole("alertdialog").waitFor({ state: "hidden" });
+  await sees(page, "Urgent on MED-1");
   await sleep(500);
   assert.equal(await page.innerText("#talk .headline"), "Urgent on MED-1");
   await shoot(page, "urgent-answered");
