@@ -72,6 +72,8 @@ mod tests {
         for from in (100..2_100).step_by(100) {
             assert!(keep(&hang_ups(from)).len() < FEWEST + 8);
         }
+        // Windows replaces no file that is open.
+        drop(store);
         folder().replace("bars", &old).unwrap();
         let all = BARS.peek(|file| folder().read(file)).unwrap();
         let [barred, lifted] =
