@@ -1347,3 +1347,4 @@ Another model, which wrote none of the product or of these tests, read the rest 
 | A handset's traffic is divided by the measured time | **As strict.** The limit is still 80 kbit/s. The old sum was too high by however late the pause ended |
 | *With Texts open* waits for each scroll | **Stricter:** a text in sight must now become read. The test sends the scroll's event itself, so it no longer has a scene come between the two |
 | Waits in eight browser tests | **As strict** in what they assert. Three moments are no longer tested: a second Space within a frame of the first, End shift before the settings' socket is back, and a wrong headline after a ring's answer that mends itself |
+| `5dff0215`, a unit test closes its store before it replaces the file | **As strict.** No assertion changed, and what follows reads the folder afresh |

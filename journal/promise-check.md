@@ -8,7 +8,68 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
-## The check of 0.8.0
+## The last check of 0.8.0
+
+**One view, secrecy, the disk and the minority held in both checkers. Time broke once: a gap of 530 ms at the heal of a 33/27 split. Members behind a one-way cut were once slow to say so.**
+
+The judge was a model that wrote none of the product or the manual. The build was the release build of `48778463`. Only tests and documents changed after it.
+Each story was played once, with seed 880041, on a 32-core virtual machine whose other cores ran the search and the browser tests. The 76 usual stories had eight cores to themselves. The six on request had four others, with `upgrade` from 0.7.0.
+
+| Promise | Checks, usual | Broken | Checks, on request | Broken |
+| --- | --- | --- | --- | --- |
+| One view | 41,046 | 0 | 4,512 | 0 |
+| Secrecy | 226,431 | 0 | 10,001 | 0 |
+| Disk | 16,479 | 0 | 2,712 | 0 |
+| Minority | 710 | 0 | 541 | 0 |
+| Time | 202,509 | 0 | 783 | 0 |
+| Progress | 409 | 0 | 30 | 0 |
+| The log | 58,067 | 0 | 3,005 | 0 |
+| Texts and alerts | 8,243 | 0 | 2,432 | **4** |
+| The page | 43 | 0 | | |
+| Orders, deputies, the upgrade | | | 103, 17, 23 | 0 |
+| Forged records that must be caught | 92 | 0 | | |
+
+Every other claim held. The longest gap was 420 ms, in `multicast_fails`. The turmoils and the stories with twins are not judged for gaps.
+
+A second checker, which shares no code with the first, then played 22 rounds with delay and loss. Eighteen were of random faults among up to 20 members, on four cores: kills, pauses, splits, one-way cuts, blackouts, and old and empty disks.
+The other four were the brief's failures, on eight cores. It caught 239 of 244 forged records, and **missed five**: three of a returner's log, and two of texts. Those were not traced. Made blind to a part of each kind of nonce, it raised alarms, so it does see them.
+
+| The brief's failures, with everybody talking | Longest gap by ticket, ms | On a channel | The second checker |
+| --- | --- | --- | --- |
+| Eight join 50 within 3 s, and then three leaders die during a join | 158 | 256 | Held, both ways |
+| 60 split 33/27, each side is asked for a join and a leave, and they heal | 326 | 401 | Held by ticket. **530 ms** for one pair on a channel |
+
+A leader is killed a random 0 to 120 ms into a join, so not every death falls inside the rekey.
+
+| Alarm | Trace | Verdict |
+| --- | --- | --- |
+| Time, once, in the second checker's split on a channel | One listener missed 530 ms of one talker, after the heal | **Real,** and not traced further. The README says that promise 5 can break in large calls |
+| M12, four times, in a call of 20 | All that four members sent was lost. They said *cut off* after 2.5 s, just as the cut ended. In the other one-way cuts that lasted so long it took 1.5 to 2.1 s | **Real.** The manual says about 1.4 s. It is now a known issue |
+| Texts, four times, in `channel_turmoil` | The author came back on a disk from 68 s before, and wrote two texts before it had a seat. Two readers had been wiped since that copy. The count said 4 of 6, and named them | **As the manual says.** The rule excuses only a wipe in the last 10 s, as in the run below, and is unchanged |
+| Texts, three times, in the second checker | Each reader came back with an empty disk within a second of the writing. No count included it among those who had the text, and the last one named it | **As the manual says:** that reader's stay had ended |
+| Texts, twice, in the second checker | The author and its one reader were cut off, 2 of 4, and the author was then revoked. Its count was 1 of 3 | **A stated limit** |
+| The log, once: nine rows for eight alerts | The ninth, marked `late`, was a real alert that its author raised again just as this member joined | **False** |
+
+Twice `channel_turmoil` needed a regroup. The second time, that author on its old disk was told that a live call was cut off, and was offered it. That fits a known issue.
+
+Nothing ran on several machines, on a radio or on Windows. `checks/networks`, `checks/faults`, `checks/maps` and `checks/devices` were left to CI. The board, `muster report` and most other rows that 0.8.0 added are [not judged from outside](../checks/outside/PROMISES.md#what-080-added).
+
+### The list against the shorter manual
+
+Each row was read against [the rewritten pages](half-the-manual.md), and those against the old ones. The old field guide, and the pages on transport, performance and the lab, were not read.
+
+| Found | Mended |
+| --- | --- |
+| One row was said more weakly: that changes of the list push no kept row out of the log (M77) | The page |
+| Two sentences had become untrue: that a text never comes out of order, though its sender's disk has lost the earlier one; and that any call with no new view for 2.5 s is stalled | The pages |
+| The log's kept rows take 41 MB, and not 37: orders have room of their own | The page and N263 |
+| Limits were lost: all change address at once; whom `--ask` asks in a merge; the expelled who are not told after a merge; an excluded device keeps the secret; the 15 minutes of missed talk | The pages |
+| `let-in`, installing from a git address, that `acknowledge` answers one order, and some fields of `status` were in no page | The pages |
+| 19 promises had no row, among them the whole board | M167 to M185 |
+
+**M54 asks more than either manual gives.** It has 81 on a Wi-Fi without multicast, where they say 60, and that more mostly works. The row stands, and is owed.
+
+## The earlier checks of 0.8.0
 
 **One view, the disk and the log held, and so did the page, deputies and the upgrade from 0.7.0. The run proves nothing about time, and is weak on secrecy: the machine was overloaded, and it was not played again.**
 
