@@ -130,6 +130,8 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [The baseline](baseline.md) | measured |
 | [What the fixes have cost](cost-of-the-fixes.md) | measured |
 | [Earlier figures](earlier-figures.md) | measured |
+| [The eighth release's figures](eighth-release-figures.md) | measured |
+| [Figures from before the eighth release](figures-before-the-eighth-release.md) | measured |
 | [The fleet, after the redesigns](fourth-release-fleet.md) | measured |
 | [Every timed run of the changing calls](on-the-air.md) | measured |
 | [Real machines, and the fleet](real-machines.md) | measured |
