@@ -77,9 +77,38 @@ Mends landed as the runs went on, so the rows are of different builds. The brows
 
 The last row of browser files is from before the deep voice trees and the renaming. `checks/devices` ran without the portable build.
 
+## A third failure, and late frames
+
+CI then failed in *what does not fit is counted*, which measured a box before the page had answered a new size. Lagging messages cannot show that: the answer comes with a frame.
+So the browser's process that draws was stopped for 30 to 200 ms at a time, with 10 to 40 ms between. The old test then failed in 1 run of 2. The mended suite never did.
+
+These were found by reading. **None was seen to fail by chance,** so the gain of each is unknown.
+
+| Where | It assumed | Now |
+| --- | --- | --- |
+| Every tap | That the click has come when `tap` returns. The browser makes it later | The rig waits for it |
+| Every tap | That a button which moves leaves another under the finger | One that slides away counts as refused. A directed test fails with the old rig |
+| Every handset's test | That the last test's cable had gone. Chromium gives up loading when an address goes | The test deletes it |
+| A handset's traffic in silence | That a pause of 4 s takes 4 s. It read 73 to 76 kbit/s of the 80 allowed | It divides by the time that passed |
+| *With Texts open* | That the wheel had arrived, and that no scene comes between a script's scroll and its event | It waits, and a text in sight must become read. The old test passed 12 of 12 with late frames |
+| Sizes of screens, the code at 200% | That two reads see one page | One look |
+| Eight more tests | That the microphone was taken up, the focus had left, the others listened, or the peer had the act | Each waits |
+
+Runs of a file with those mends, 8 to 13 at once on 12 cores:
+
+| Held back | Runs | Failed |
+| --- | --- | --- |
+| Nothing | 103 | 0 |
+| Frames | 79 | 0 |
+| Frames, messages by up to 200 ms, and the disk | 44 | 0 |
+| The test's own process, by up to 250 ms | 44 | 0 |
+
+That is about eight suites, so it cannot rule out a failure in one suite of ten.
+
 ## Still open
 
-- `voice_first_ipv6` once gave the upload 228 kbit/s, where 250 are demanded, on cores that six browsers' tests filled. Twelve more runs gave 293 to 340. It was not traced.
-- *With Texts open* failed once at 700 ms of lag. By reading, its pause of 1 s is then too short for a text to be marked as read.
+- `voice_first_ipv6` once gave the upload 228 kbit/s, where 250 are demanded, on cores that six browsers' tests filled. Twelve more runs gave 293 to 340. It was not traced. By reading, its clock starts before the upload has connected, and one second lost there or in a TCP timeout gives about that figure.
+- *With Texts open* failed once at 700 ms of lag. It has not been run at that lag since its mend.
+- No test now taps End shift before the settings' socket is back.
 - With the slowest disk, sixteen new channels left the list scrolled. By reading, a card for regrouping shows for a moment. It was not traced.
 - *End shift asks again*, *frozen channels share one card*, *one laptop carries twelve*, *a cancel takes the urgent mark away* and the Busy test never failed here. Only the last has a mend.
