@@ -240,6 +240,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Tests and checks that were made more lenient](changed-tests.md) | measured |
 | [Checks that failed by chance](checks-that-fail-by-chance.md) | measured |
 | [Checks that could hide a fault](checks-that-hid-faults.md) | measured |
+| [The last checks of 0.8.0](eighth-release-checks.md) | measured |
 | [The search of 0.8.0](eighth-release-search.md) | measured |
 | [Walking through a deployment as a new user](first-walk.md) | measured |
 | [The fault search after the redesigns](fourth-release-search.md) | measured |
