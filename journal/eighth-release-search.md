@@ -65,3 +65,46 @@ Each failed once in a whole run of CI on that build. Neither check was changed, 
 | `leader_lost` | 277, 328, 285 | 302, 309, 334 |
 
 The ranges overlap, and no promise broke. The run of 711 ms waited longest for the host's processors. `leader_lost` missed its bound in all three new runs, and in one old one.
+
+## The last search
+
+The release build of `48778463`, by a searcher (a model) that wrote none of it. A seed counts under each promise that it breaks. Each kind has a second range, since more cores came free on the way.
+
+| Kind | Peers | Seeds | Played | Failed | `time` | `progress` | Unchecked | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Plain | Up to 12 | 3,000 from 1151000000, 1,700 from 1151100000 | 3,483 | 60 | 55 | 5 | 0 | **1 hang** |
+| Alerts and texts in half | Up to 12 | 2,900 from 1000151000000, 1,100 from 1000151100000 | 2,965 | 40 | 38 | 2 | 0 | 0 |
+| Roll calls | Up to 12 | 800 from 30000151000000 | 574 | 15 | 15 | 0 | 0 | 0 |
+| Guests and revocations | Up to 12 | 4,600 from 100000151000000, 2,300 from 100000151100000 | 5,033 | 154 | 68 | 75 | 13 | 1 `secrecy` |
+| Those and orders | Up to 12 | 2,100 from 7000000151000000, 800 from 7000000151100000 | 2,142 | 87 | 30 | 60 | 0 | 1 `secrecy` |
+| `--deputies` | 6 to 12 | 2,940 from 151000000, 1,080 from 151020000 | 4,020 | 0 | Not judged | 0 | 0 | 0 |
+| Larger | 13 to 30 | 1,920 from 1000151500000, 1,480 from 1000151540000 | 628 | 83 | 74 | 24 | 0 | 0 |
+| Larger | 31 to 60 | 1,340 from 1000151700000, 780 from 1000151720000 | 138 | 36 | 33 | 21 | 1 | **1 `integrity`** |
+
+**The aim was missed:** 10,000 each of the plain, guests' and deputies' kinds, and 1,000 larger. Time ran out at 7,022, 7,175, 4,020 and 766. No call of over 60 was played, and no larger one with guests.
+No failure of `time` or `progress` was traced. Seed 1000151720204 is unchecked because its call did not form, and the others stopped while somebody waited to be dropped.
+
+### Beside 0.7.0
+
+`f05c4af6` played the first seeds of those ranges. Both builds invented the same scenario for all 160 seeds that were compared, but they play it differently, and each has its own checker and people.
+
+| Kind | Played by both | 0.7.0 failed | `48778463` failed | Both failed |
+| --- | --- | --- | --- | --- |
+| Plain, and with alerts and texts | 1,322 | 21 | 21 | 14 |
+| Guests and revocations | 1,099 | 66 | 40 | 25 |
+| 13 to 30 peers | 198 | 37 | 34 | 24 |
+| 31 to 60 peers | 53 | 16 | 16 | 14 |
+
+Only the guests' row differs by more than chance, with `progress` down from 40 to 19. Some of that is [the checker's](#with-stays-and-lines), and some [the product's](stuck-with-guests.md). 0.7.0 raised no alarm of safety in these.
+
+### The alarms
+
+| Seed | Alarm | Verdict |
+| --- | --- | --- |
+| 1151002617 | Hang | **The product's, and open:** [a peer spins](bugs/spin-between-branches.md) |
+| 1000151700598 | `integrity`: a count of 4 for 6 readers | **The product's, and open:** [a reader is struck](bugs/reader-struck-for-an-unsaved-seat.md). The sender is told |
+| 7000000151000314 | `secrecy`: a revoked device got an order | The checker's. A paused sender resumes, and in one simulated instant first sends a cancel, and then reads the notice. The checker takes a tie for knowledge. With the cancel moved behind the notice, it goes to the others and not to that device |
+| 100000151004259 | `secrecy`: the barred is heard after a move with no majority or press | The checker's, by reading the timeline, and 0.7.0 raises it too. The move was a recovery, which the checker excuses only for a listener whom the closed view seated. Peer 0 came afterwards, by an ordinary vote. It had been expelled 1.6 s before in the channel's other call, of guests alone, and neither voter knew. **So it does hear them,** as any second call of a channel can be heard until a bar reaches it |
+| 7000000141000077, of [an earlier search](finishing-orders.md#the-search) | `minority`: a call opened beside a frozen guest | The known issue of guests who are not found. The one card holder who knew the guest's address had hung up and restarted, which forgets it, and nobody sent the guest a packet before the call opened. Without that restart it is found, and nothing opens. With intact disks the call opens all the same. The checker takes a whole disk to keep such an address |
+
+The build from before this release's last changes shows all five too. The checker was not changed.

@@ -83,6 +83,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A line of six stays in two calls](a-line-stays-apart.md) | open |
 | [A returner has missed a closing, and then a merge](closings-and-then-a-merge.md) | open |
 | [Not changed: a regrouper beside a relative that has cancelled its tickets needs a new one](regrouper-needs-a-ticket.md) | open |
+| [A peer spins between two branches](spin-between-branches.md) | open |
 | [Three calls that merge at once could leave somebody out](three-calls-merge-at-once.md) | partly fixed |
 | [A few decided for all at a merge](a-few-decided-for-all-at-a-merge.md) | fixed |
 | [A follower of a regroup could count twice](a-follower-counted-twice.md) | fixed |
@@ -342,6 +343,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [A reader is struck for a seat that it never took](reader-struck-for-an-unsaved-seat.md) | open |
 | [An alert missed a channel's old call, and nobody was told](alert-misses-an-old-call.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
