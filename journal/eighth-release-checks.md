@@ -20,3 +20,5 @@ The first install did not compile, because our own build folder kept a crate of 
 
 The first full run on this source failed in one browser test, which read a dialog's box before the page had answered a resize, and its button's after. It was the third time that CI failed in that suite alone, each time in another test.
 We did not make CI try a file again, since that would also pass [the product's own races](races-found-by-lag.md), of which five were found. So the suite can still fail by chance.
+
+The second full run, in a fresh clone of `ccd148a4`, passed in 23 minutes. Only prose has changed since.

@@ -148,3 +148,22 @@ Instead a survey now reads only seven figures of each link, looks up the hub's w
 | The same on another | 49.9; 11.0 | 47.6; 9.9 |
 
 So the survey is 10 to 22% cheaper, and the whole 5 to 13%. The simulator shares the checks of signatures among its peers, so a real member gains less. That was not measured.
+
+## The soak of the release
+
+One run of 68 minutes at `48778463`, with 29,497 views and 7,143 texts. Six stay on a channel, while three card holders and some guests come and go. The machine ran two full CIs and other checks meanwhile.
+
+| The five minutes up to | 5 | 15 | 25 | 35 | 45 | 55 | 65 | 68 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A stayer's memory at its lowest, MB | 8 | 20 | 25 | 28 | 28 | 31 | 32 | 29 |
+| Its processor time for each view, ms | 11 | 13 | 17 | 17 | 18 | 17 | 17 | 17 |
+| Its saved calls at their largest, MB | 3 | 8 | 11 | 15 | 17 | 15 | 16 | 17 |
+| Its log, MB | 20 | 62 | 65 | 66 | 68 | 72 | 74 | 75 |
+| A newcomer's join, median ms | 51 | 50 | 54 | 55 | 56 | 55 | 49 | 48 |
+| A rejoin | 112 | 129 | 150 | 153 | 157 | 170 | 158 | 140 |
+
+**The cost of a view and the time to join are level from minute 25, and memory stays within 28 to 32 MB from minute 35,** when the archive is full. Twice a sample of 53 MB was seen, most likely at a turnover of the log.
+Half an hour of that is too short to rule out a slow rise. **The log has not levelled off:** it keeps every text up to a limit that this run did not reach, and grew by 0.2 MB a minute.
+The courier's last change was not measured by itself.
+
+No gap passed 125 ms, and no join 1.1 s. The three stayers whose logs were read had each text once, and their logs verified.
