@@ -108,3 +108,16 @@ Only the guests' row differs by more than chance, with `progress` down from 40 t
 | 7000000141000077, of [an earlier search](finishing-orders.md#the-search) | `minority`: a call opened beside a frozen guest | The known issue of guests who are not found. The one card holder who knew the guest's address had hung up and restarted, which forgets it, and nobody sent the guest a packet before the call opened. Without that restart it is found, and nothing opens. With intact disks the call opens all the same. The checker takes a whole disk to keep such an address |
 
 The build from before this release's last changes shows all five too. The checker was not changed.
+
+### Up to 10,000 of each
+
+The same build then had the whole machine. These bring the plain kinds to 10,007 runs, the guests' to 10,104, and the deputies' to 10,020. They were run by one of its authors.
+
+| Kind | Seeds | Played | Failed | `time` | `progress` | Unchecked | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Alerts and texts in half | 4,100 from 1000152000000 | 2,985 | 37 | 28 | 9 | 0 | 0 |
+| Guests and revocations | 6,900 from 100000152000000 | 5,071 | 151 | 70 | 67 | 20 | **1 `integrity`** |
+| `--deputies` | 6,000 from 152000000 | 6,000 | 1 | Not judged | 1 | 0 | 0 |
+
+**The alarm, seed 100000152005159, is open.** Peer 6 writes a text for three, and moves to a relative that lists all three as dropped. Its count then reads 0 of 2, and it is offered to send the text again to three.
+That has the shape of [the struck reader](bugs/reader-struck-for-an-unsaved-seat.md), by a short look at the timeline, and was not traced further. The deputies' failure, seed 152000835, was not traced.

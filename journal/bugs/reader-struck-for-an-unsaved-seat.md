@@ -11,3 +11,5 @@ It never gets them. The count goes to 4 of 4 and names it among those who lack t
 The old call lists it as dropped, under the first stay. `strike_leavers` waits for a relative that is behind only if it has seen that earlier stay end, and nobody had.
 
 **Not tried.** Nothing says which of two stays is the later. Waiting until the relative has seated that reader again would show it, at the price of naming true leavers later.
+
+Seed 100000152005159, with only eight peers, may be the same fault.
