@@ -16,7 +16,7 @@ ONE_TALKER = 300
 """Packets a second, for the whole call."""
 SETTLE, COUNT = 4, 10
 """Seconds."""
-MEDIA, CONTROL, MULTICAST = 0x70, 0x71, 0x75
+MEDIA, CONTROL, MULTICAST = 0x80, 0x81, 0x85
 """The first bytes of datagrams."""
 GROUPS = 40
 """Twice as many as the kernel lets one socket join."""

@@ -24,12 +24,12 @@ def floods(scene: Scene) -> None:
     scene.claim("junk", "a copied knock earns no more than it cost", received <= sent, received)
     for kind, packets in {
         "random bytes": junk(scene.random, b""),
-        "false media": junk(scene.random, b"\x70"),
-        "false control": junk(scene.random, b"\x71"),
-        "false pulses": junk(scene.random, b"\x74"),
-        "false knocks": junk(scene.random, b"\x72"),
+        "false media": junk(scene.random, b"\x80"),
+        "false control": junk(scene.random, b"\x81"),
+        "false pulses": junk(scene.random, b"\x84"),
+        "false knocks": junk(scene.random, b"\x82"),
         "a copied knock": [knock],
-        BURSTS: junk(scene.random, b"\x70") * 20,
+        BURSTS: junk(scene.random, b"\x80") * 20,
     }.items():
         began = time.monotonic()
         cpu = members[0].cpu_seconds()
@@ -48,7 +48,7 @@ def floods(scene: Scene) -> None:
 
     ticket = members[0].ticket()
     with ThreadPoolExecutor(1) as other:
-        other.submit(send, scene, members[0], junk(scene.random, b"\x72"), FLOOD_S)
+        other.submit(send, scene, members[0], junk(scene.random, b"\x82"), FLOOD_S)
         time.sleep(0.5)
         guest = scene.peer("guest").start("join", ticket)
         scene.soon("junk", "a newcomer gets in during a flood", lambda: bool(guest.seated), 3)
@@ -65,7 +65,7 @@ def overhear_a_knock(scene: Scene, members: list[Peer]) -> bytes:
         listener.bind(departed.address)
         listener.settimeout(5)
         members.append(scene.peer("overheard").start("join", ticket))
-        while (packet := listener.recv(2000))[:1] != b"\x72":
+        while (packet := listener.recv(2000))[:1] != b"\x82":
             pass
     scene.whole("bad input", "a ticket works after its issuer has left", members)
     return packet

@@ -13,7 +13,7 @@ from scene import Scene, Skipped
 from tablets import give
 
 TOPIC = "upgrade"
-TICKET, HOME = "muster7", "9"
+TICKET, HOME = "muster8", "10"
 """How this release begins a ticket, and the version of its home."""
 
 

@@ -4,10 +4,10 @@ from network import Datagram
 from scene import Scene
 
 MDNS = "224.0.0.251"
-MEDIA = b"\x70"
-GROUP = b"\x75"
+MEDIA = b"\x80"
+GROUP = b"\x85"
 FRAME_BYTES = 80
-SEALED = (MEDIA, b"\x71", b"\x74")
+SEALED = (MEDIA, b"\x81", b"\x84")
 
 
 def check_wire(scene: Scene, datagrams: list[Datagram]) -> None:

@@ -27,8 +27,10 @@ const SIXTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/6");
 const SEVENTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/7");
 /// The same, of format 8.
 const EIGHTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/8");
+/// The same, of format 9.
+const NINTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/9");
 /// The same, of today's format.
-const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/9");
+const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/10");
 
 /// Of format 2: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
 const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
@@ -166,6 +168,11 @@ fn the_homes_of_format_8_open_whole() {
 }
 
 #[test]
+fn the_homes_of_format_9_open_whole() {
+    open_whole(NINTH);
+}
+
+#[test]
 fn the_homes_of_todays_format_open_whole() {
     open_whole(TODAYS);
 }
@@ -183,7 +190,7 @@ fn open_whole(format: &str) {
     let mut bobs = bob.command(&["join", "--audio", "synthetic", "--listen", "127.0.0.1:0"]);
     bobs.args(["--via", &address]);
     let mut bobs = Process::spawn(bobs);
-    if format == TODAYS {
+    if [NINTH, TODAYS].contains(&format) {
         // These are copies of the homes that held the seats, so they cannot close the call.
         anns.until("refused", |event| event["reason"] == "cut_off");
         ann.ask(&["regroup", "Saved"]);
@@ -199,7 +206,7 @@ fn open_whole(format: &str) {
     assert_eq!(status["channels"][0]["place"], "out");
     assert_eq!(status["calls"].as_array().map(Vec::len), Some(1));
     assert_eq!(bob.ask(&["status"])["name"], "Bob");
-    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 9\n");
+    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 10\n");
 
     // The old links and the new verify side by side, at home and in an export.
     eventually(|| ann.words(&["log", "--json"]).contains("returned").then_some(()));
@@ -476,7 +483,7 @@ fn a_file_of_a_later_version_is_refused_and_left_as_it_is() {
     for (name, file, label, command, status) in cases {
         let device = saved(name);
         let ours = fs::read_to_string(device.home.join(file)).unwrap();
-        let version = if file == "format" { 10 } else { 9 };
+        let version = if file == "format" { 11 } else { 9 };
         let later = ours.replacen(&format!("{label}1"), &format!("{label}{version}"), 1);
         assert_ne!(later, ours, "{file}");
         fs::write(device.home.join(file), later).unwrap();

@@ -19,8 +19,8 @@ fn later_peer() -> String {
     thread::spawn(move || {
         let mut datagram = [0; 1_500];
         while let Ok((length, from)) = socket.recv_from(&mut datagram) {
-            if length >= 32 && matches!(datagram[0], 0x72 | 0x7e) {
-                socket.send_to(b"\0muster\x08", from).unwrap();
+            if length >= 32 && matches!(datagram[0], 0x82 | 0x8e) {
+                socket.send_to(b"\0muster\x09", from).unwrap();
             }
         }
     });
@@ -32,7 +32,7 @@ fn a_peer_of_another_version_is_named_and_is_told() {
     let (ann, later) = (Device::enrolled("Ann", "MED-7", "MED-1"), later_peer());
     let mut waiting = ann.start(&["join", "MED-1", "--via", &later]);
     let told = waiting.next("other_version");
-    assert_eq!(json!([told["address"], told["version"]]), json!([later, 8]));
+    assert_eq!(json!([told["address"], told["version"]]), json!([later, 9]));
     let mut doctor = ann.run(&["doctor", "--no-sound", &later]);
     let check = doctor.until("check", |check| check["check"] == "version");
     assert_eq!(check["message"], format!("The device at {later} runs a newer version of Muster."));
@@ -40,10 +40,10 @@ fn a_peer_of_another_version_is_named_and_is_told() {
 
     let knocker = UdpSocket::bind("127.0.0.1:0").unwrap();
     knocker.set_read_timeout(Some(PATIENCE)).unwrap();
-    knocker.send_to(&[0x62; 453], ann.ask(&["status"])["listen"].as_str().unwrap()).unwrap();
+    knocker.send_to(&[0x72; 453], ann.ask(&["status"])["listen"].as_str().unwrap()).unwrap();
     let mut reply = [0; 64];
     let length = knocker.recv(&mut reply).unwrap();
-    assert_eq!(&reply[..length], b"\0muster\x07");
+    assert_eq!(&reply[..length], b"\0muster\x08");
 }
 
 #[test]

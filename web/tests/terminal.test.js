@@ -40,7 +40,7 @@ function inTerminal(peer, ...args) {
 test("the terminal shows the call, takes its keys, and is restored by Ctrl-C", async (t) => {
   const ana = new Peer(t, "Ana");
   const terminal = inTerminal(ana, "call", "--ask");
-  const [ticket] = await terminal.shows(/muster7\w+/);
+  const [ticket] = await terminal.shows(/muster8\w+/);
   assert.equal(ticket, ana.ask("invite").ticket);
   await terminal.shows(/No microphone/);
   assert.equal(terminal.modes(), "alternate 1, cursor 0");

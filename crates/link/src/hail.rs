@@ -10,8 +10,8 @@ use muster_base::{Time, wire};
 use crate::Transmit;
 use crate::datagram::MAX_DATAGRAM;
 
-const HAIL: &[u8] = b"\x7emuster?";
-const REPLY: &[u8] = b"\x7f";
+const HAIL: &[u8] = b"\x8emuster?";
+const REPLY: &[u8] = b"\x8f";
 /// No reply is longer.
 const LENGTH: usize = 32;
 

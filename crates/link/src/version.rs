@@ -10,7 +10,7 @@ use muster_base::Time;
 use crate::Transmit;
 
 /// The high half of each datagram's first byte.
-pub const WIRE_VERSION: u8 = 7;
+pub const WIRE_VERSION: u8 = 8;
 
 /// The sender's version follows it.
 const MISMATCH: &[u8] = b"\0muster";
@@ -51,7 +51,7 @@ mod tests {
             assert!(mismatches.reply(now, from, &[ours; 500]).is_none());
             assert!(mismatches.reply(now, from, &[ours + 0x10; LEAST_LENGTH - 1]).is_none());
             let reply = mismatches.reply(now, from, &[ours + 0x10; LEAST_LENGTH]).unwrap().bytes;
-            assert_eq!(reply, b"\0muster\x07");
+            assert_eq!(reply, b"\0muster\x08");
             assert!(mismatches.reply(now, from, &reply).is_none());
         }
         assert!(mismatches.reply(now, from, &[DatagramKind::Media as u8 + 0x10; 500]).is_none());

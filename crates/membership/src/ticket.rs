@@ -15,7 +15,7 @@ use zeroize::Zeroizing;
 use crate::{View, ViewNumber};
 
 const PREFIX: &str = "MUSTER";
-const VERSION: u8 = b'7';
+const VERSION: u8 = b'8';
 /// One text message.
 const MAX_CHARS: usize = 160;
 /// Two, for a host on so many networks that one cannot name them all.
@@ -71,7 +71,7 @@ pub(crate) struct TicketSecret([u8; 16]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TicketError {
     /// No ticket starts anywhere in the text.
-    #[error("this is not a ticket: a ticket starts with \"muster7\"")]
+    #[error("this is not a ticket: a ticket starts with \"muster8\"")]
     Missing,
     /// The checksum fails.
     #[error("the ticket is damaged or cut short: ask for it again")]

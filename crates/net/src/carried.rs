@@ -5,7 +5,7 @@ use std::net::{Ipv6Addr, SocketAddr};
 use serde::{Deserialize, Serialize};
 
 /// The first bytes of what goes to and from a carrier: anything but voice, and voice.
-pub const PARCELS: [u8; 2] = [0x79, 0x7a];
+pub const PARCELS: [u8; 2] = [0x89, 0x8a];
 /// RFC 6666 has routers discard this prefix, so a datagram that strays there reaches nobody.
 const PREFIX: u64 = 0x0100 << 48;
 

@@ -61,7 +61,7 @@ fn an_upgrade_that_cannot_write_loses_no_setting() {
     fs::create_dir(file("name.new")).unwrap();
     assert_eq!(open(), ["Ann", "LOG", "muster-home 1\n"]);
     fs::remove_dir(file("name.new")).unwrap();
-    assert_eq!(open(), ["Ann", "LOG", "muster-home 9\n"]);
+    assert_eq!(open(), ["Ann", "LOG", "muster-home 10\n"]);
     fs::write(file("name"), "Ann").unwrap();
     assert!(read_setting(home.path(), "name").is_err());
 }
@@ -86,5 +86,5 @@ fn the_upgrade_from_format_2_takes_no_damaged_setting_for_an_old_one() {
     assert!(read_setting(home.path(), "left-channels").is_err());
     drop(Home::open(&home).unwrap());
     assert!(read_setting(home.path(), "left-channels").is_err());
-    assert_eq!(fs::read_to_string(home.path().join("format")).unwrap(), "muster-home 9\n");
+    assert_eq!(fs::read_to_string(home.path().join("format")).unwrap(), "muster-home 10\n");
 }

@@ -77,7 +77,7 @@ fn a_port_in_use_is_refused() {
 fn audio_waits_in_a_lane_of_its_own() {
     let (mut udp, address) = open("127.0.0.1:0");
     let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
-    for first in [UNHURRIED[0], UNHURRIED[1], 0x71] {
+    for first in [UNHURRIED[0], UNHURRIED[1], 0x81] {
         sender.send_to(&[first], address).unwrap();
     }
     let (mut prompt, lanes) = (Vec::new(), Urgencies { prompt: true, unhurried: false });
@@ -85,7 +85,7 @@ fn audio_waits_in_a_lane_of_its_own() {
         std::thread::sleep(std::time::Duration::from_millis(5));
         udp.receive(Time::default(), lanes, &mut |_, _, bytes| prompt.push(bytes[0]));
     }
-    assert_eq!(prompt, [0x71]);
+    assert_eq!(prompt, [0x81]);
     let rest: Vec<_> = receive(&mut udp, 2).iter().map(|(_, bytes)| bytes[0]).collect();
     assert_eq!(rest, UNHURRIED);
 }
@@ -111,8 +111,8 @@ fn class_of_next(socket: &UdpSocket) -> i32 {
 fn voice_is_marked_for_expedited_forwarding_and_nothing_else_is() {
     use nix::sys::socket::{setsockopt, sockopt};
 
-    let (voice, control) = (vec![0x70], vec![0x71]);
-    let multicast = |is_voice| vec![0x75, 0, 0, 0, 0, is_voice];
+    let (voice, control) = (vec![0x80], vec![0x81]);
+    let multicast = |is_voice| vec![0x85, 0, 0, 0, 0, is_voice];
     for (from, to) in
         [("0.0.0.0:0", "127.0.0.1:0"), ("[::]:0", "127.0.0.1:0"), ("[::]:0", "[::1]:0")]
     {

@@ -9,7 +9,7 @@ use muster_node::{Authority, Frame, Peer, Person};
 
 use crate::{MED, PROMISED_GAP, UNNOTICED, expel, for_seeds, gather, site};
 
-const MULTICAST: u8 = 0x75;
+const MULTICAST: u8 = 0x85;
 
 /// Like [`site`], on one Wi-Fi that carries multicast.
 fn camp(people: usize, seed: u64) -> Incident {

@@ -8,8 +8,8 @@ use muster_lab::sim::Incident;
 
 use crate::PROMISED_GAP;
 
-const MULTICAST: u8 = 0x75;
-const REPEAT: u8 = 0x76;
+const MULTICAST: u8 = 0x85;
+const REPEAT: u8 = 0x86;
 /// A radio that never fills.
 const WIDE: &str = "kbit = 1000000, multicast_kbit = 1000000, packet_us = 1";
 const WIFI: &str = "multicast_kbit = 6000, multicast_loss_percent = 5";

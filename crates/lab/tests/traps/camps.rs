@@ -7,7 +7,7 @@ use muster_lab::sim::Incident;
 
 use crate::PROMISED_GAP;
 
-const MULTICAST: u8 = 0x75;
+const MULTICAST: u8 = 0x85;
 const WIFI: &str = "kbit = 24000, packet_us = 200, multicast_loss_percent = 5";
 
 /// A silent call on these radios.

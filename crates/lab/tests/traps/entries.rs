@@ -8,7 +8,7 @@ use muster_node::Phase;
 
 use crate::{TAKING_TURNS, call_by_hand};
 
-const CONTROL: u8 = 0x71;
+const CONTROL: u8 = 0x81;
 const CAMP: &str = "multicast_kbit = 6000, multicast_loss_percent = 5";
 
 /// Twenty-six on these radios, of whom the last ten have been cut off and dropped.
@@ -107,8 +107,8 @@ fn a_ticket_from_before_a_leave_is_as_quick_as_a_fresh_one() {
 
 #[test]
 fn nobody_repeats_for_a_listener_who_has_missed_only_the_end_of_a_talk() {
-    const MULTICAST: u8 = 0x75;
-    const REPEAT: u8 = 0x76;
+    const MULTICAST: u8 = 0x85;
+    const REPEAT: u8 = 0x86;
     let mut call = Incident::from_scenario(&format!(
         "peers = 34
          network = {{ delay_ms = 30 }}

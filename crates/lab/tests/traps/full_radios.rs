@@ -7,7 +7,7 @@ use muster_lab::sim::Incident;
 
 const WIFI: &str = "kbit = 24000, packet_us = 200, multicast_kbit = 6000";
 const HALOW: &str = "kbit = 2600, packet_us = 1500, multicast_kbit = 650";
-const MULTICAST: u8 = 0x75;
+const MULTICAST: u8 = 0x85;
 
 /// A silent call of `members`, which forms at four joins a second.
 fn call_on(members: usize, rates: &str, seed: u8) -> Incident {

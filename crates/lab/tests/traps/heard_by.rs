@@ -3,7 +3,7 @@
 use muster_lab::sim::Incident;
 
 /// The first byte of a datagram that carries sound.
-const MEDIA: u8 = 0x70;
+const MEDIA: u8 = 0x80;
 
 /// Those whom peer 0 is told cannot follow it, and how many it is told can.
 fn shown(call: &mut Incident) -> (Vec<usize>, Option<usize>) {

@@ -7,7 +7,7 @@ use crate::call_by_hand;
 /// Seems to be a multicast of `branch_id`, from behind the longest queue that can be claimed.
 fn claim_of_a_queue(branch_id: BranchId) -> Vec<u8> {
     let tag = &Digest::of("muster group", &branch_id).0[3..5];
-    [&[0x75], tag, &[0, 0, u8::MAX], &[0; 120]].concat()
+    [&[0x85], tag, &[0, 0, u8::MAX], &[0; 120]].concat()
 }
 
 /// One who is alone in a call believes such claims, and all of a device's calls share their pacing.

@@ -178,7 +178,7 @@ fn a_member_that_cannot_propose_renews_its_leaf_by_a_new_seat() {
 /// peer 11 comes into their reach.
 #[test]
 fn frames_that_wait_for_a_key_are_not_multicast_to_somebody_who_is_barred_meanwhile() {
-    const CONTROL: u8 = 0x71;
+    const CONTROL: u8 = 0x81;
     const SPEAKER: usize = 11;
     /// A datagram of this length holds a step, but not its commit.
     const STEP: usize = 500;

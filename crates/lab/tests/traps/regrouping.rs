@@ -382,7 +382,7 @@ fn a_follower_whose_call_recovers_does_not_become_a_stranger_to_the_successor() 
 /// Peer 4 catches up on the call that it has left, which has meanwhile seated peer 5 and dropped them both.
 #[test]
 fn a_left_call_gains_no_companion() {
-    const KNOCK: u8 = 0x72;
+    const KNOCK: u8 = 0x82;
     let mut call = call_by_hand(5);
     let ticket = call.split(&["0-3,5", "4"]).invite(0);
     call.join("5", &ticket).within(500, |call| call.hears(5, 0));
@@ -398,7 +398,7 @@ fn a_left_call_gains_no_companion() {
 /// The same, where peer 5 had already been dropped once when peer 4 last saw the list.
 #[test]
 fn nor_one_who_was_dropped_before_and_after() {
-    const KNOCK: u8 = 0x72;
+    const KNOCK: u8 = 0x82;
     let mut call = call_by_hand(6);
     call.split(&["0-4", "5"]).becomes_call_of("0-4", 4_000);
     call.split(&["0-3,5", "4"]).within(1_000, |call| call.hears(5, 0));

@@ -7,7 +7,7 @@ use muster_node::{Peer, Sabotage};
 use muster_session::hearing::{Got, Press};
 
 /// The first byte of a datagram that carries sound.
-const MEDIA: u8 = 0x70;
+const MEDIA: u8 = 0x80;
 
 /// A call in which nobody has talked for a while.
 pub fn quiet_call(members: usize, seed: u64) -> Incident {

@@ -41,7 +41,7 @@ fn every_ticket_leads_somewhere_and_fits_one_text_message() {
 fn a_ticket_survives_what_phones_and_people_do_to_it() {
     let befores =
         ["", "Join us: ", "muster join ", "\u{feff}", "“", "Muster 4 is up. ", "muster1: "];
-    let afters = ["", "\r\n", "”.", " see you at 5", " Sent from my phone 🙂", " muster7"];
+    let afters = ["", "\r\n", "”.", " see you at 5", " Sent from my phone 🙂", " muster8"];
     let breaks = ["\n", "\r\n> ", " ", "-\n", "\u{a0}", "\u{200b}", "\u{ad}", "=\r\n"];
     let mut dice = dice(1);
     for _ in 0..300 {
@@ -78,7 +78,7 @@ fn its_version_is_that_of_the_wire() {
 #[test]
 fn the_error_names_the_cause() {
     let text = any_ticket(&mut dice(3)).to_string();
-    for end in "muster7".len()..text.len() {
+    for end in "muster8".len()..text.len() {
         assert_eq!(text[..end].parse::<Ticket>(), Err(TicketError::Damaged));
     }
     for other in ["1", "2", "3", "4", "5", "6", "8"] {
@@ -87,7 +87,7 @@ fn the_error_names_the_cause() {
     for text in ["", "hello", "muster", &text[3..]] {
         assert_eq!(text.parse::<Ticket>(), Err(TicketError::Missing));
     }
-    assert_eq!("muster7".repeat(100_000).parse::<Ticket>(), Err(TicketError::Damaged));
+    assert_eq!("muster8".repeat(100_000).parse::<Ticket>(), Err(TicketError::Damaged));
 }
 
 /// Device keys last for years, and seven bytes of any of thousands could be matched ahead of time.

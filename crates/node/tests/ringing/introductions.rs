@@ -77,7 +77,7 @@ fn channels_stop_knocking_at_the_introducer_and_still_find_it_when_it_joins_one(
     let since = lan.sent.len();
     lan.advance(30_000);
     let to_base = Vec::from_iter(lan.sent[since..].iter().filter(|(_, to, _)| *to == BASE));
-    assert!(to_base.len() < 40 && to_base.iter().all(|(.., bytes)| bytes[0] == 0x7b));
+    assert!(to_base.len() < 40 && to_base.iter().all(|(.., bytes)| bytes[0] == 0x8b));
 
     let channel = "MED".parse().unwrap();
     lan.act(BASE, |peer, now| peer.join_channel(now, &channel, Opening::WithCompany)).unwrap();
@@ -143,7 +143,7 @@ fn outsiders_and_revoked_cards_are_told_nothing_and_named_to_nobody() {
         assert!(!knows(&lan, ana, other) && !knows(&lan, other, ana));
         let replies = lan.sent[since..].iter().filter(|sent| (sent.0, sent.1) == (BASE, other));
         // A hail's reply, a knock at another channel's gate, and an answer that holds only a key.
-        let allowed: &[u8] = if other == outsider { &[0x7f] } else { &[0x7f, 0x72, 0x73] };
+        let allowed: &[u8] = if other == outsider { &[0x8f] } else { &[0x8f, 0x82, 0x83] };
         let kinds = replies.map(|(.., bytes)| bytes[0]).filter(|kind| !allowed.contains(kind));
         assert_eq!((other, Vec::from_iter(kinds)), (other, Vec::new()));
     }
@@ -174,7 +174,7 @@ fn a_recorded_request_earns_no_reply_from_anywhere() {
     let [ana, eve] = [arrive(&mut lan, "Ana", &[]), enrol(&mut lan, "Eve", &[])];
     lan.loss = 0;
     lan.advance(2_000);
-    let requests = lan.sent.iter().filter(|(from, _, bytes)| *from == ana && bytes[0] == 0x7b);
+    let requests = lan.sent.iter().filter(|(from, _, bytes)| *from == ana && bytes[0] == 0x8b);
     let requests: Vec<_> = requests.map(|(.., bytes)| bytes.clone()).collect();
     assert!(requests.len() >= 2);
     let before = lan.bytes_from(BASE);

@@ -6,7 +6,7 @@ use muster_node::Opening::WithCompany;
 use crate::took_path;
 
 /// The first byte of a datagram that carries messages, as no knock or answer does.
-const CONTROL: u8 = 0x71;
+const CONTROL: u8 = 0x81;
 
 /// Peers 0 and 1 have just come back, cut off, with disks from when they were the whole channel.
 fn back_from_the_past() -> Incident {

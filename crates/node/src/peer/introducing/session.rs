@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The first byte of requests and replies.
-const KIND: u8 = 0x7b;
+const KIND: u8 = 0x8b;
 /// The bytes of a number: enough for 890 years at 10,000 a second.
 const NUMBER: usize = 6;
 const PURPOSE: &str = "muster introduction";
