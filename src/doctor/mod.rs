@@ -65,9 +65,13 @@ impl Doctor {
             // A reader that has gone still gets the exit status.
             let _ = output.print(&report);
         };
-        if crate::org::is_revoked(&home) {
-            let check = Check::ok("card", "This device's card is revoked.");
-            tell(Report::Check(check.fail(Reason::Revoked, "Ask the office for a new one.")));
+        if let Some(why) = crate::org::own_out(&home) {
+            let (what, remedy) = match why {
+                muster_node::Out::Lapsed => ("has ended", "Sign in with a deputy again."),
+                _ => ("is revoked", "Ask the office for a new one."),
+            };
+            let check = Check::ok("card", format!("This device's card {what}."));
+            tell(Report::Check(check.fail(Failure::from(why).reason, remedy)));
         }
         let (target, mut given) = (address.clone().unwrap_or_default(), Vec::from_iter(address));
         for via in self.network.via() {

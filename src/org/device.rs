@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use muster_node::{
-    Card, Clearance, DeviceId, Entry, Held, Home, HomeError, Kept, Name, Notice, Notices,
+    Card, Clearance, DeviceId, Entry, Held, Home, HomeError, Kept, Name, Notice, Notices, Out,
     PaperError, Store, read_setting,
 };
 use muster_session::failure::{Failure, Reason};
@@ -100,27 +100,28 @@ fn last_name(home: &Path) -> Option<Name> {
     read_setting(home, NAME).ok()??.parse().ok()
 }
 
-/// The card in `text`, unless the home at `path` knows it to be revoked.
+/// The card in `text`, unless the home at `path` knows it to be out.
 pub fn check_card(path: &Path, text: &str) -> Result<Card, Failure> {
     let card: Card = text.parse().map_err(bad_card)?;
-    let device = card.credential().device;
-    let by_office = Office::peek(path).is_some_and(|it| it.notices().revokes(&device));
-    match by_office || holds_notice_of(path, &card)? {
-        true => Err(muster_node::Refusal::Revoked.into()),
-        false => Ok(card),
-    }
+    out(path, &card)?.map_or(Ok(card), |why| Err(why.into()))
 }
 
-/// Whether the home has been told that its own card is revoked.
-pub fn is_revoked(path: &Path) -> bool {
-    own_card(path).and_then(|card| holds_notice_of(path, &card)).unwrap_or(false)
+/// Why the home's own card is out, if it has been told.
+pub fn own_out(path: &Path) -> Option<Out> {
+    out(path, &own_card(path).ok()?).ok()?
 }
 
-fn holds_notice_of(path: &Path, card: &Card) -> Result<bool, Failure> {
-    let device = card.credential().device;
-    let is_erased = |it: Card| it.credential().device == device && it.is_erased();
-    Ok(Home::peek_notices(path)?.iter().any(|it| it.device == device)
-        || Home::peek_card(path).is_ok_and(|it| it.is_some_and(is_erased)))
+/// By all that the home holds, as a device and as an office.
+fn out(path: &Path, card: &Card) -> Result<Option<Out>, Failure> {
+    let mut notices = held(path, card)?;
+    let office = Office::peek(path);
+    let issued = office.as_ref().and_then(|it| it.notices().get(&card.credential().device));
+    issued.into_iter().for_each(|notice| _ = notices.insert(notice.clone()));
+    let is_erased =
+        |it: &Card| it.credential().device == card.credential().device && it.is_erased();
+    let erased = Home::peek_card(path).ok().flatten().filter(is_erased);
+    let plan = Home::peek_plan(path, card.organisation())?;
+    Ok(plan.read(&notices).holder_out(erased.as_ref().unwrap_or(card)))
 }
 
 /// Makes a home nobody's.

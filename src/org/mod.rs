@@ -23,7 +23,7 @@ use muster_session::failure::{Failure, Reason};
 use muster_session::org::OrgReport;
 use muster_session::report::Report;
 
-pub use self::device::{check_card, end_shift, is_revoked, take_card};
+pub use self::device::{check_card, end_shift, own_out, take_card};
 pub use self::office::Office;
 use crate::args::HomeArgs;
 use crate::output::Printer;

@@ -38,7 +38,7 @@ pub fn take(
         let Some(device) = devices.get(&holder(&person.name, &person.callsign)) else { continue };
         let now = plan.channels_of(device, &person.channels).into_iter();
         let now = BTreeSet::from_iter(now.map(|(channel, _)| channel));
-        if !plan.is_at_large(device) {
+        if plan.out(device, muster_node::Issuer::Office).is_some() {
             revoked.push(person.callsign.to_string());
         } else if now != BTreeSet::from_iter(&person.channels) {
             channels.insert(person.callsign.folded(), now.into_iter().cloned().collect());

@@ -18,9 +18,8 @@ impl DeviceSettings {
     /// Whether the device has no card, or a walk-in's that has ended.
     pub fn may_walk_in(&self) -> bool {
         let has_lapsed = || {
-            self.session.call(|_, cx| {
-                cx.peer.plan().has_lapsed(cx.peer.card().and_then(|it| it.credential().given_by()))
-            })
+            self.session
+                .call(|_, cx| cx.peer.out(&cx.peer.device()) == Some(muster_node::Out::Lapsed))
         };
         self.stays_up && (!self.has_card || self.is_walk_in && has_lapsed() == Ok(true))
     }

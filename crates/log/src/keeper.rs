@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use muster_host::lock;
 use muster_node::{
-    BranchId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Order, OrderNews, Peer, Phase,
-    Time, View,
+    BranchId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Order, OrderNews, Out, Peer,
+    Phase, Time, View,
 };
 use muster_session::ports::{LogPort, Recording};
 use muster_session::report::{AlertChange, OrderCountReport};
@@ -102,6 +102,7 @@ impl LogPort for LogKeeper {
                     *of != branch_id
                         || view.seat(device).is_some()
                         || *kind == Paper::Notice && view.barred.contains(device)
+                        || *kind == Paper::Out && view.absentee(device).is_some()
                 });
                 let time = Moment::ago(passage.age);
                 let late = !peer.is_seated_by(view)
@@ -156,16 +157,27 @@ impl LogPort for LogKeeper {
             );
         }
         for credential in peer.verified(view.branch_id()) {
+            if self.vetted.remove(&(branch_id, credential.device, Paper::Out)) {
+                self.vetted.remove(&(branch_id, credential.device, Paper::Card));
+            }
             self.show(branch_id, credential.device, Paper::Card, LogEntry::Card { credential });
         }
         let people = view.seats.iter().map(|seat| &seat.device).chain(view.barred.iter());
-        for notice in people.filter_map(|device| peer.notices().get(device)) {
-            self.show(
-                branch_id,
-                notice.device,
-                Paper::Notice,
-                LogEntry::Revoked { notice: notice.clone() },
-            );
+        // Whom the plan puts out is dropped, and not barred.
+        let absent = view.absent.iter().map(|gone| &gone.device);
+        for &device in people.chain(absent.filter(|it| peer.notices().get(it).is_none())) {
+            match (peer.out(&device), peer.notices().get(&device).cloned()) {
+                (Some(Out::Noticed), Some(notice)) => {
+                    self.show(branch_id, device, Paper::Notice, LogEntry::Revoked { notice })
+                }
+                (Some(Out::Revoked(_) | Out::Lapsed), _) => {
+                    let callsign = peer.plan().callsign_of(&device).cloned();
+                    let entry = LogEntry::Out { device: device.to_string(), callsign };
+                    self.show(branch_id, device, Paper::Out, entry)
+                }
+                // A guest has only a member's word for it.
+                (Some(Out::Noticed), None) | (None, _) => {}
+            }
         }
     }
 
@@ -377,7 +389,9 @@ impl LogKeeper {
             return;
         }
         // Whatever comes after a notice in the log is marked as revoked.
-        self.end_talk(|of, _| kind == Paper::Notice && of == (branch_id, device));
+        self.end_talk(|of, _| {
+            matches!(kind, Paper::Notice | Paper::Out) && of == (branch_id, device)
+        });
         if self.note(Moment::now(), branch_id, LogNews::Paper(device, kind, paper)) {
             self.vetted.insert((branch_id, device, kind));
         }

@@ -147,7 +147,7 @@ impl<'a> Index<'a> {
             let device = match entry {
                 LogEntry::Card { credential } => credential.device.to_string(),
                 LogEntry::Revoked { notice } => notice.device.to_string(),
-                LogEntry::Guest { device } => device.clone(),
+                LogEntry::Guest { device } | LogEntry::Out { device, .. } => device.clone(),
                 LogEntry::Link { .. } => {
                     index.links.entry(call).or_default().push(at);
                     continue;
@@ -155,7 +155,7 @@ impl<'a> Index<'a> {
                 _ => continue,
             };
             index.papers.entry(device).or_default().entry(call).or_default().push(at);
-            if !matches!(entry, LogEntry::Guest { .. }) {
+            if !matches!(entry, LogEntry::Guest { .. } | LogEntry::Out { .. }) {
                 index.last_papers.insert(call, at);
             }
         }

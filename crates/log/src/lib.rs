@@ -79,6 +79,8 @@ enum LogEntry {
     Card { credential: muster_node::Credential },
     /// The device holds this notice about somebody in the call.
     Revoked { notice: muster_node::Notice },
+    /// The deputies' plan puts that device out, until a later line has its card.
+    Out { device: String, callsign: Option<Name> },
     /// That device was asked for its card, and has none of this organisation's.
     Guest { device: String },
     /// Only in the logs of earlier releases: that device may be heard, though the chain may never name it.
@@ -254,7 +256,10 @@ impl LogEntry {
     }
 
     fn is_paper(&self) -> bool {
-        matches!(self, Self::Card { .. } | Self::Revoked { .. } | Self::Guest { .. })
+        matches!(
+            self,
+            Self::Card { .. } | Self::Revoked { .. } | Self::Out { .. } | Self::Guest { .. }
+        )
     }
 
     /// Tells a text, or a change of an alert, from every other.
@@ -282,6 +287,7 @@ impl LogLine {
             LogEntry::Spoke { device: id, .. }
             | LogEntry::Beside { device: id, .. }
             | LogEntry::Guest { device: id }
+            | LogEntry::Out { device: id, .. }
             | LogEntry::VoteFailed { device: id, .. }
             | LogEntry::Urgent { device: id, .. }
             | LogEntry::Alert { device: id, .. }

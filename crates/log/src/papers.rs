@@ -1,6 +1,7 @@
 //! Who was who in one call: the credentials and notices that the log's device was shown there.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use jiff::{SignedDuration, Timestamp};
 use muster_node::{Credential, Name, OrgId};
@@ -15,6 +16,9 @@ const SPREADS_IN: SignedDuration = SignedDuration::from_secs(10);
 /// If nothing says that a device asked, only a notice of the same moment was the cause.
 const REVIEWED_IN: SignedDuration = SignedDuration::from_millis(1_500);
 
+/// Some places in the log, and a callsign.
+type Stretch = (Range<usize>, Option<Name>);
+
 /// They arrive after the joins that they explain, so all are read before any view.
 #[derive(Default)]
 pub struct LoggedPapers {
@@ -25,6 +29,8 @@ pub struct LoggedPapers {
     pub guests: BTreeSet<String>,
     /// The callsign of each revoked device, and the notice's first place and time in the log.
     revoked: BTreeMap<(OrgId, String), (Name, usize, Timestamp)>,
+    /// When the deputies' plan had each device out.
+    out: BTreeMap<String, Vec<Stretch>>,
 }
 
 /// What a row says of somebody besides their name.
@@ -43,6 +49,8 @@ impl LoggedPapers {
                 self.organisation = Some(it.organisation);
                 let shown = self.credentials.entry(it.device.to_string()).or_default();
                 shown.insert(it.organisation, it.clone());
+                let stretches = self.out.get_mut(&it.device.to_string()).into_iter().flatten();
+                stretches.for_each(|(places, _)| places.end = places.end.min(place));
             }
             LogEntry::Revoked { notice: it } if it.is_from(it.organisation) => {
                 self.organisation = Some(it.organisation);
@@ -51,6 +59,10 @@ impl LoggedPapers {
             }
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
                 return Err("a card or notice is not signed by its organisation");
+            }
+            LogEntry::Out { device, callsign } => {
+                let stretch = (place..usize::MAX, callsign.clone());
+                self.out.entry(device.clone()).or_default().push(stretch);
             }
             LogEntry::Guest { device } => _ = self.guests.insert(device.clone()),
             _ => {}
@@ -86,8 +98,11 @@ impl LoggedPapers {
         let credential = shown.clone().find(|it| it.organisation == ours);
         let revoked = self.revoked.get(&(ours, device.to_owned()));
         let revoked = revoked.filter(|it| Some(it.1) <= place);
+        let mut stretches = self.out.get(device).into_iter().flatten();
+        let out = stretches.find(|(places, _)| place.is_some_and(|it| places.contains(&it)));
+        let revoked = revoked.map(|it| Some(&it.0)).or(out.map(|it| it.1.as_ref()));
         let (mark, callsign) = match (revoked, credential, shown.next()) {
-            (Some((callsign, ..)), ..) => ("revoked", Some(callsign)),
+            (Some(callsign), ..) => ("revoked", callsign),
             (None, Some(credential), _) => ("verified", Some(&credential.callsign)),
             (None, None, Some(credential)) => ("former", Some(&credential.callsign)),
             (None, None, None) => ("guest", None),

@@ -262,7 +262,10 @@ impl Story {
                     }
                 };
             }
-            LogEntry::Card { .. } | LogEntry::Revoked { .. } | LogEntry::Guest { .. } => {
+            LogEntry::Card { .. }
+            | LogEntry::Revoked { .. }
+            | LogEntry::Out { .. }
+            | LogEntry::Guest { .. } => {
                 self.checks_from.get_or_insert(self.line);
                 return self.papers.read(self.place, line).unwrap_or_else(|flaw| self.reject(flaw));
             }

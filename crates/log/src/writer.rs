@@ -47,6 +47,7 @@ pub enum LogNews {
 pub enum Paper {
     Card,
     Notice,
+    Out,
     Guest,
 }
 
@@ -359,6 +360,9 @@ impl LogWriter {
                 entries
             }
             LogNews::Paper(device, kind, paper) => {
+                if kind == Paper::Card {
+                    self.context.papers.remove(&(branch_id, device, Paper::Out));
+                }
                 self.context.papers.insert((branch_id, device, kind), paper.clone());
                 vec![paper]
             }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Time, ms};
-use muster_org::{Channel, Credential, Grounds, Notices, Pass, Plan, Summary};
+use muster_org::{Channel, Credential, Grounds, Issuer, Notices, Out, Pass, Plan, Summary};
 
 use crate::View;
 
@@ -34,6 +34,16 @@ pub(crate) struct Setting<'a> {
     /// That of the call, if it is one of our organisation's.
     pub channel: Option<&'a Channel>,
     pub view: Option<&'a View>,
+    /// Our own card, and those that members have shown.
+    pub cards: (&'a Credential, &'a BTreeMap<DeviceId, Credential>),
+}
+
+impl Setting<'_> {
+    pub fn issuer(self, device: &DeviceId) -> Issuer {
+        let (own, shown) = self.cards;
+        let card = if own.device == *device { Some(own) } else { shown.get(device) };
+        card.map_or(Issuer::Unknown, Credential::issuer)
+    }
 }
 
 impl Exclusions {
@@ -54,7 +64,11 @@ impl Exclusions {
     pub fn has(&self, it: Setting, device: &DeviceId) -> bool {
         let Some(view) = it.view.filter(|view| view.seat(device).is_some() || view.dropped(device))
         else {
-            return self.plan.read(it.notices).excludes(device, it.channel, None).is_some();
+            return self
+                .plan
+                .read(it.notices)
+                .excludes((device, it.issuer(device)), it.channel, None)
+                .is_some();
         };
         let (basis, found) = &mut *self.found.borrow_mut();
         let now = (view.hash(), it.notices.summary());
@@ -66,7 +80,11 @@ impl Exclusions {
 
     /// Why anybody whom the view remembers is excluded, as [`muster_org::Reading::excludes`] gives it.
     pub fn of_listed(&self, it: Setting, device: &DeviceId) -> Option<DeviceId> {
-        self.plan.read(it.notices).excludes(device, it.channel, Self::line(it, device))
+        self.plan.read(it.notices).excludes(
+            (device, it.issuer(device)),
+            it.channel,
+            Self::line(it, device),
+        )
     }
 
     /// Whether `device` is refused a seat. A `pass` would replace its line.
@@ -75,14 +93,19 @@ impl Exclusions {
             return self.has(it, device);
         };
         let reading = self.plan.read(it.notices);
-        reading
-            .excludes(device, it.channel, pass.given_by().map(|by| reading.grounds(by)))
-            .is_some()
+        let grounds = pass.given_by().map(|by| reading.grounds(by));
+        // An assignment does not say whose card it goes with.
+        let issuer = grounds.map_or(Issuer::Office, |_| it.issuer(device));
+        reading.excludes((device, issuer), it.channel, grounds).is_some()
     }
 
-    /// Whether `credential` no longer counts.
-    pub fn disowns(&self, notices: &Notices, credential: &Credential) -> bool {
-        self.plan.read(notices).disowns(&credential.device, credential.given_by())
+    pub fn out(&self, it: Setting, device: &DeviceId) -> Option<Out> {
+        self.plan.read(it.notices).out(device, it.issuer(device))
+    }
+
+    /// `device` has shown its card.
+    pub fn judge_again(&mut self, device: &DeviceId) {
+        self.found.get_mut().1.remove(device);
     }
 
     /// Notes which seats are excluded `now`.

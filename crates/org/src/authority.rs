@@ -100,7 +100,7 @@ impl Authority {
         let listed = |(it, is_deputy): (&Entry, bool)| {
             let Entry { device, name, callsign, channels, issue, .. } = it.clone();
             let wrapping_key = wrapping_key(&self.seed_of(&name, &callsign, issue));
-            Listed { device, name, callsign, channels, is_deputy, wrapping_key, has_lapsed: false }
+            Listed { device, name, callsign, channels, is_deputy, wrapping_key }
         };
         let roster = Vec::from_iter(roster.into_iter().map(listed));
         let channels =

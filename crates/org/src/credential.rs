@@ -8,7 +8,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::pass::{FIELD_PURPOSE, FieldPass, Outline, PURPOSE, next};
-use crate::{Channel, Commission, OrgId, Pass, Period};
+use crate::{Channel, Commission, Issuer, OrgId, Pass, Period};
 
 /// The [`Entry::issue`] of a walk-in. Only after that does the encoding go on.
 const WALK_IN: u16 = u16::MAX;
@@ -76,6 +76,11 @@ impl Credential {
     /// What its pass gives as [`Pass::given_by`].
     pub fn given_by(&self) -> Option<(DeviceId, Period)> {
         self.vouched.as_ref().map(|it| (it.0.deputy, it.1))
+    }
+
+    /// Who has signed it.
+    pub fn issuer(&self) -> Issuer {
+        Issuer::of(self.given_by())
     }
 
     /// Whether the organisation that it names signed it.

@@ -33,9 +33,6 @@ pub(crate) struct Listed {
     /// Whether the office has made them a deputy.
     pub is_deputy: bool,
     pub wrapping_key: Secret,
-    /// A walk-in whose card has ended, and who is still on some channel.
-    #[serde(skip)]
-    pub has_lapsed: bool,
 }
 
 /// The office's word that a device is a deputy. Every deed bears it.

@@ -34,7 +34,8 @@ pub use notice::Notice;
 pub use notices::{MAX_NOTICES, Mark, NoticeRange, Notices, Summary};
 pub use pass::Pass;
 pub use plan::{
-    Allowance, Desk, DeskError, Grounds, Newcomer, Placing, Plan, PlanEdit, Reading, Scope,
+    Allowance, Desk, DeskError, Grounds, Issuer, Newcomer, Out, Placing, Plan, PlanEdit, Reading,
+    Scope,
 };
 pub use register::{Register, RegisterFull};
 pub use roll::{Crew, Roll};

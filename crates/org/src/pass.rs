@@ -7,7 +7,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::kit::ShortCommission;
-use crate::{Channel, Entry, MAX_CHANNELS, OrgId, Period};
+use crate::{Channel, Entry, Issuer, MAX_CHANNELS, OrgId, Period};
 
 pub(crate) const PURPOSE: &str = "muster credential";
 pub(crate) const FIELD_PURPOSE: &str = "muster field pass";
@@ -80,6 +80,11 @@ impl Pass {
             }
             PassBy::Deputy(deputy, _, pass) => pass.is_for(organisation, deputy, device, None),
         }
+    }
+
+    /// Who has signed the card, if this is a card's own pass and not an assignment's.
+    pub fn issuer(&self) -> Issuer {
+        Issuer::of(self.given_by())
     }
 
     /// Which deputy has given it, and for which period. Only the plan says whether that still counts.

@@ -3,6 +3,7 @@
 //! Any two plans merge into one, and only [`Reading`] says what follows from it. So the order of news cannot matter.
 
 mod desk;
+mod out;
 mod reading;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 pub use self::desk::{Desk, DeskError, Newcomer, Placing, PlanEdit};
+pub use self::out::{Issuer, Out};
 pub use self::reading::{Grounds, Reading};
 use crate::{Act, Channel, Deed, DeedId, Notices, OrgId, PaperError, Period, armour};
 
@@ -193,7 +195,8 @@ impl Scope {
                 subject.device == *device
                     || off.iter().chain(lifted).any(|it| channels.contains(it))
             }
-            Act::Enrolment { subject, .. } => subject.device == *device,
+            // Any channel's door may have to tell a walk-in, whose moves end with its card.
+            Act::Enrolment { subject, .. } => subject.device == *device || !channels.is_empty(),
             Act::Revocation(_) | Act::Closing { .. } | Act::Stand => true,
         }
     }

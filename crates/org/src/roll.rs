@@ -43,7 +43,7 @@ impl Roll {
                 {
                     moved.entry(subject.device).or_default().extend(deed.act.carded().cloned())
                 }
-                Act::Revocation(it) if !plan.is_at_large(&it.device) => {
+                Act::Revocation(it) if plan.out(&it.device, crate::Issuer::Unknown).is_some() => {
                     _ = revoked.insert(it.device)
                 }
                 _ => {}

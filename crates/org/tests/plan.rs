@@ -294,9 +294,12 @@ fn a_walk_in_s_card_is_for_one_key_and_one_period_and_any_deputy_can_move_them()
 
     it.sign(1, &mut plan, place(9, &["DIV C"], &[]));
     assert_eq!(it.on(&plan, 9), "B,DIV C");
-    assert!(!plan.read(&it.notices).has_lapsed(shown.given_by()));
+    assert!(plan.read(&it.notices).out(&shown.device, shown.issuer()).is_none());
     it.sign(1, &mut plan, PlanEdit::Close(channels(&["DIV C"])));
-    assert!(plan.read(&it.notices).has_lapsed(shown.given_by()) && it.on(&plan, 9).is_empty());
+    assert!(
+        plan.read(&it.notices).out(&shown.device, shown.issuer()).is_some()
+            && it.on(&plan, 9).is_empty()
+    );
     assert!(it.try_sign(1, &mut plan, place(9, &["B"], &[])).is_err());
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Incarnation, Retry, Time, wire};
 use muster_keys::Holder;
 use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
-use muster_org::{Card, Credential, Mark, Notice, Notices, Pass, Plan};
+use muster_org::{Card, Credential, Issuer, Mark, Notice, Notices, Out, Pass, Plan};
 
 use self::draws::VainDraws;
 use self::sharing::Sharing;
@@ -90,7 +90,23 @@ impl Membership {
         let view = self.view().map(|it| &**it);
         let chartered = view.and_then(|it| it.charter.channel.as_ref());
         let chartered = chartered.filter(|(of, _)| *of == ours.organisation()).map(|(_, it)| it);
-        Some(Setting { notices, channel: chartered.or(self.channel()), view })
+        let cards = (ours.credential(), &self.enrolment.acquaintances.verified);
+        Some(Setting { notices, channel: chartered.or(self.channel()), view, cards })
+    }
+
+    /// Why `device` is out of its organisation, if we know that it is.
+    pub fn out(&self, device: &DeviceId) -> Option<Out> {
+        let warned = self.warning_of(device).map(|_| Out::Noticed);
+        warned.or_else(|| self.enrolment.exclusions.out(self.plan_setting()?, device))
+    }
+
+    /// Who has signed the card that `device` has shown here.
+    pub fn issuer(&self, device: &DeviceId) -> Issuer {
+        self.enrolment
+            .acquaintances
+            .verified
+            .get(device)
+            .map_or(Issuer::Unknown, Credential::issuer)
     }
 
     /// Whether the deputies' plan keeps `device` out of this call.
@@ -146,17 +162,13 @@ impl Membership {
     pub fn verified(&self) -> Vec<Credential> {
         let own = self.who.card.as_ref().map(|card| card.credential());
         let seats = self.view().into_iter().flat_map(|view| &view.seats);
-        let seats = seats.filter(|seat| !self.revoked(&seat.device));
+        let seats = seats.filter(|seat| self.out(&seat.device).is_none());
         let credential = |seat: &Arc<crate::Seat>| {
             let shown = self.enrolment.acquaintances.verified.get(&seat.device);
             let own = own.filter(|own| own.device == seat.device);
-            own.or(shown).filter(|it| it.name == seat.name && self.still_counts(it)).cloned()
+            own.or(shown).filter(|it| it.name == seat.name).cloned()
         };
         seats.filter_map(credential).collect()
-    }
-
-    fn still_counts(&self, credential: &Credential) -> bool {
-        !self.enrolment.exclusions.disowns(&self.enrolment.notices, credential)
     }
 
     /// The callsign on the credential that `device` has shown here, even if it has gone since.
@@ -185,7 +197,7 @@ impl Membership {
         let known = &self.enrolment.acquaintances;
         let seats = self.view().into_iter().flat_map(|view| &view.seats);
         let guests = seats.filter(|seat| match known.verified.get(&seat.device) {
-            Some(credential) => credential.name != seat.name || !self.still_counts(credential),
+            Some(credential) => credential.name != seat.name,
             None => known.guests.contains(&seat.device),
         });
         guests.map(|seat| seat.device).collect()
@@ -198,13 +210,19 @@ impl Membership {
             && !self.enrolment.acquaintances.verified.contains_key(member)
     }
 
-    /// The notices about those who are still in the call: members, and any who were dropped with us.
+    /// Those who are still in the call: members, and any who were dropped with us.
+    pub fn listening_seats(&self) -> impl Iterator<Item = &Arc<crate::Seat>> {
+        self.view().into_iter().flat_map(|view| {
+            let side = self.former_side.iter().flat_map(|(side, _)| &side.seats);
+            let beside_us =
+                side.filter(|seat| view.dropped(&seat.device) && view.dropped(&self.me.0));
+            view.seats.iter().chain(beside_us)
+        })
+    }
+
+    /// The notices about those.
     pub fn revoked_listeners(&self) -> Vec<Notice> {
-        let Some(view) = self.view() else { return Vec::new() };
-        let side = self.former_side.iter().flat_map(|(side, _)| &side.seats);
-        let beside_us = side.filter(|seat| view.dropped(&seat.device) && view.dropped(&self.me.0));
-        let listeners = view.seats.iter().chain(beside_us);
-        listeners.filter_map(|seat| self.warning_of(&seat.device)).cloned().collect()
+        self.listening_seats().filter_map(|seat| self.warning_of(&seat.device)).cloned().collect()
     }
 
     /// Does what a card calls for. Nothing here is urgent, so it looks only now and then.
@@ -356,6 +374,7 @@ impl Membership {
             && card.recognises(credential)
         {
             acquaintances.verified.insert(device, credential.clone());
+            self.enrolment.exclusions.judge_again(&device);
         }
         if !acquaintances.verified.contains_key(&device) {
             return;

@@ -36,18 +36,6 @@ impl Peer {
         self.calls.branch(branch_id).map(|it| it.membership.guests()).unwrap_or_default()
     }
 
-    /// The notices about devices that have yet to be put out of a call. They cannot hear what
-    /// [`Self::speak`] sends. A guest has these notices on a member's word.
-    pub fn revoked_listeners(&self, branch_id: BranchId) -> Vec<Notice> {
-        let membership = self.calls.branch(branch_id).map(|it| &it.membership);
-        membership.map(|membership| membership.revoked_listeners()).unwrap_or_default()
-    }
-
-    /// Whether it has been shown its own notice, so that nobody takes its word for another.
-    pub fn is_revoked(&self) -> bool {
-        self.calls.branches().any(|it| it.membership.is_disowned())
-    }
-
     /// Takes notices from a file or a message, and passes them on in every call. Any that the
     /// device's own organisation did not sign is ignored.
     pub fn take_notices(&mut self, notices: impl IntoIterator<Item = Notice>) {

@@ -46,7 +46,7 @@ impl Orders {
 impl Peer {
     /// Sends an order, or cancels one, if the card has that right. It needs no seat, and no call.
     pub fn write_order(&mut self, draft: Draft) -> Result<Arc<Order>, OrderError> {
-        if self.is_revoked() || !self.plan().is_at_large(&self.device()) {
+        if self.out(&self.device()).is_some() {
             return Err(OrderError::Revoked);
         }
         let card = self.who.card.as_ref().ok_or(OrderError::NoRight)?;

@@ -255,12 +255,6 @@ impl Peer {
         change
     }
 
-    /// Whether a deputy has revoked `contact`, or it is a walk-in whose card has ended.
-    pub(super) fn disowns(&self, contact: &Contact) -> bool {
-        let given_by = self.introducing.as_ref().and_then(|it| it.given_by(contact));
-        self.plan().disowns(&contact.device, given_by)
-    }
-
     /// Whoever counts the teams must know of every move.
     fn keeps_all_deeds(&self) -> bool {
         let is_in_charge = |card: &crate::Card| card.is_deputy() || card.teams().is_some();

@@ -27,7 +27,7 @@ pub struct OpenSummary {
 impl Peer {
     /// Begins to watch every team, or stops, if the card has that right.
     pub fn set_watching(&mut self, is_on: bool) -> Result<(), OrderError> {
-        if is_on && (self.is_revoked() || !self.plan().is_at_large(&self.device())) {
+        if is_on && self.out(&self.device()).is_some() {
             return Err(OrderError::Revoked);
         }
         let card = self.card().cloned().ok_or(OrderError::NoWatch)?;

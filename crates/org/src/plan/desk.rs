@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use muster_base::{DeviceId, Name, Random};
 use serde::{Deserialize, Serialize};
 
-use super::{Allowance, Reading};
+use super::{Allowance, Issuer, Out, Reading};
 use crate::kit::Kit;
 use crate::{
     Act, Assignment, Card, CardOffer, Channel, Credential, Deed, Entry, Listed, MAX_CHANNELS,
@@ -114,30 +114,27 @@ impl<'a> Desk<'a> {
         roster.chain(self.walk_ins.get_or_init(|| self.list_walk_ins()))
     }
 
+    /// Walk-ins are listed only while their cards count, or are being signed.
+    fn out(&self, who: &Listed) -> Option<Out> {
+        self.reading.out(&who.device, Issuer::Office)
+    }
+
     fn list_walk_ins(&self) -> Vec<Listed> {
         let on_roster = BTreeSet::from_iter(self.kit.roster.iter().map(|it| it.device));
         let listed = |deed: &Deed| {
-            let Act::Enrolment { subject: Subject { device, callsign }, name, period } = &deed.act
+            let Act::Enrolment { subject: Subject { device, callsign }, name, .. } = &deed.act
             else {
                 return None;
             };
-            let has_lapsed = self.reading.has_lapsed(Some((deed.by.deputy, *period)));
-            let is_gone = has_lapsed && self.reading.channels_of(device, &[]).is_empty();
+            let is_gone = self.reading.out(device, Issuer::Unknown) == Some(Out::Lapsed);
             let (device, name, callsign) = (*device, name.clone(), callsign.clone());
             let (channels, wrapping_key) = (Vec::new(), self.kit.wrapping_key_of_walk_in(&device));
-            let listed = Listed {
-                device,
-                name,
-                callsign,
-                channels,
-                is_deputy: false,
-                wrapping_key,
-                has_lapsed,
-            };
+            let listed =
+                Listed { device, name, callsign, channels, is_deputy: false, wrapping_key };
             (!is_gone && !on_roster.contains(&device)).then_some(listed)
         };
         let mut all = Vec::from_iter(self.reading.deeds().filter_map(listed));
-        all.sort_by_key(|it| (it.device, it.has_lapsed));
+        all.sort_by_key(|it| it.device);
         all.dedup_by_key(|it| it.device);
         all
     }
@@ -190,7 +187,7 @@ impl<'a> Desk<'a> {
 
     /// What this deputy is to sign unasked, because another has revoked it.
     pub fn stand(&self) -> Option<Deed> {
-        self.reading.revocation_of(&self.kit.commission.deputy).map(|_| self.sign(Act::Stand))
+        self.reading.holder_out(self.card).map(|_| self.sign(Act::Stand))
     }
 
     fn place(&self, placings: &[Placing], random: &mut Random) -> Result<Vec<Act>, Vec<String>> {
@@ -229,10 +226,8 @@ impl<'a> Desk<'a> {
         off.extend(now.difference(&on).filter(|_| wish.only).cloned());
         if let Some(both) = on.intersection(&off).next() {
             return Err(format!("cannot be both on and off {both}"));
-        } else if reading.revocation_of(device).is_some() && !on.is_empty() {
+        } else if self.out(who).is_some() && !on.is_empty() {
             return Err("has been revoked, and needs a new card from the office".to_owned());
-        } else if who.has_lapsed && !on.is_empty() {
-            return Err("was a walk-in, and must sign in again".to_owned());
         } else if (&(&now - &off) | &on).len() > MAX_CHANNELS {
             return Err(format!("would be on more than {MAX_CHANNELS} channels"));
         }
@@ -290,8 +285,7 @@ impl<'a> Desk<'a> {
         let clashes = |it: &&Listed| {
             let (theirs, their_name) =
                 (Name::plain(it.callsign.as_str()), Name::plain(it.name.as_str()));
-            !it.has_lapsed
-                && self.reading.is_at_large(&it.device)
+            self.out(it).is_none()
                 && it.device != device
                 && (theirs == plain || their_name == plain || theirs == plain_name)
         };
@@ -304,8 +298,8 @@ impl<'a> Desk<'a> {
             return Err("that code is of a device that has a card from the office".to_owned());
         }
         let wrapping_key = self.kit.wrapping_key_of_walk_in(&device);
-        let (channels, is_deputy, has_lapsed) = Default::default();
-        let who = Listed { device, name, callsign, channels, is_deputy, wrapping_key, has_lapsed };
+        let (channels, is_deputy) = Default::default();
+        let who = Listed { device, name, callsign, channels, is_deputy, wrapping_key };
         let moves = self.moves(&who, Placing { on, ..Placing::default() }, random);
         let moves = moves.map_err(|fault| format!("{} {fault}", who.callsign))?;
         let (subject, period) = (subject(&who), self.reading.period());
@@ -320,7 +314,7 @@ impl<'a> Desk<'a> {
                 person.callsign
             ));
         }
-        let is_new = self.reading.revocation_of(&person.device).is_none();
+        let is_new = self.out(person).is_none();
         Ok(Vec::from_iter(is_new.then(|| Act::Revocation(subject(person)))))
     }
 
@@ -334,7 +328,7 @@ impl<'a> Desk<'a> {
             ));
         }
         let mut acts = vec![Act::Closing { period: reading.period(), keeps: keeps.to_vec() }];
-        for person in self.people().filter(|it| reading.revocation_of(&it.device).is_none()) {
+        for person in self.people().filter(|it| self.out(it).is_none()) {
             let assigned = reading.channels_of(&person.device, &[]);
             let kept = Vec::from_iter(
                 assigned.into_iter().map(|it| it.0).filter(|it| keeps.contains(it)).cloned(),
@@ -378,7 +372,9 @@ impl<'a> Index<'a> {
 
     fn find(&self, who: &str) -> Result<&'a Listed, String> {
         let word = who.parse::<Name>().map(|it| it.folded()).unwrap_or_default();
-        let by_id = self.by_id.range(word.clone()..).take_while(|(id, _)| id.starts_with(&word));
+        let digits = word.to_lowercase();
+        let by_id =
+            self.by_id.range(digits.clone()..).take_while(|(id, _)| id.starts_with(&digits));
         let by_id = by_id.take_while(|_| word.len() >= ID_DIGITS).map(|(_, person)| *person);
         let fits = self.by_word.get(&word).cloned().unwrap_or_else(|| by_id.collect());
         match fits[..] {

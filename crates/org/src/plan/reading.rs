@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use muster_base::DeviceId;
 
-use super::{Allowance, Plan, Topic, alias};
+use super::{Allowance, Issuer, Plan, Topic, alias};
 use crate::{Act, Channel, Deed, DeedId, MAX_CHANNELS, Notices, Period};
 
 /// A plan, and the office's notices.
@@ -48,16 +48,6 @@ impl<'a> Reading<'a> {
         self.notices.revokes(&deed.by.deputy)
     }
 
-    /// The deed by which a deputy has revoked `device`.
-    pub fn revocation_of(self, device: &DeviceId) -> Option<&'a Deed> {
-        self.revocation(device).map(|(_, deed)| deed)
-    }
-
-    /// Whether neither a deputy nor the office has revoked `device`.
-    pub fn is_at_large(self, device: &DeviceId) -> bool {
-        self.revocation(device).is_none() && !self.notices.revokes(device)
-    }
-
     /// Whether `device` has shown everybody that it is a deputy.
     pub fn has_stood(self, device: &DeviceId) -> bool {
         self.plan.count(*device, Allowance::Stands) > 0
@@ -68,28 +58,18 @@ impl<'a> Reading<'a> {
         Grounds { is_void: self.notices.revokes(&deputy), period }
     }
 
-    /// Whether a card that is `given_by` a deputy no longer counts. A closing ends every walk-in's.
-    pub fn has_lapsed(self, given_by: Option<(DeviceId, Period)>) -> bool {
-        given_by.is_some_and(|by| self.has_ended(self.grounds(by), None))
-    }
-
-    /// Whether that is so of the card of `device`, or a deputy has revoked it.
-    pub fn disowns(self, device: &DeviceId, given_by: Option<(DeviceId, Period)>) -> bool {
-        self.has_lapsed(given_by) || self.revocation(device).is_some()
-    }
-
     /// Whether `device` is to be kept out of a call, which may be of a `channel`. If it has come on a deputy's word,
     /// that is its `grounds`. Gives an id that stands for the device while the cause is the same.
     pub fn excludes(
         self,
-        device: &DeviceId,
+        (device, issuer): (&DeviceId, Issuer),
         channel: Option<&Channel>,
         grounds: Option<Grounds>,
     ) -> Option<DeviceId> {
-        let withdrawal = || self.withdrawals(device, channel?).next();
-        let cause = self.revocation(device).map(|(id, _)| id).or_else(withdrawal);
+        let out = self.out_in_the_field(device, issuer).map(|it| alias(device, it));
+        let withdrawal = || Some(alias(device, self.withdrawals(device, channel?).next()?));
         let ended = || grounds.filter(|it| self.has_ended(*it, channel)).map(|it| it.period);
-        cause.map(|it| alias(device, it)).or_else(|| Some(alias(device, ended()?)))
+        out.or_else(withdrawal).or_else(|| Some(alias(device, ended()?)))
     }
 
     /// The channels that `device` is on, if its card has `own`, each with the deed that assigns it unless the card does.
@@ -109,8 +89,10 @@ impl<'a> Reading<'a> {
         assigned.dedup_by_key(|(on, _)| &on.channel);
         let assigned = assigned.into_iter().map(|(on, deed)| (&on.channel, Some(deed)));
         let all = own.iter().map(|channel| (channel, None)).chain(assigned);
+        // Only the office writes channels on a card.
+        let issuer = if own.is_empty() { Issuer::Unknown } else { Issuer::Office };
         let mut all = Vec::from_iter(
-            all.filter(|(it, _)| self.excludes(device, Some(it), None).is_none())
+            all.filter(|(it, _)| self.excludes((device, issuer), Some(it), None).is_none())
                 .take(MAX_CHANNELS),
         );
         all.sort_by_key(|(channel, _)| *channel);
@@ -148,7 +130,7 @@ impl<'a> Reading<'a> {
 
     /// A void closing ends grants too, or yesterday's people would be back. But only as the end of a period that
     /// has begun, so that its signer has not ended all that are to come.
-    fn has_ended(self, grounds: Grounds, channel: Option<&Channel>) -> bool {
+    pub(super) fn has_ended(self, grounds: Grounds, channel: Option<&Channel>) -> bool {
         let ends = |(_, deed): (_, &Deed)| match &deed.act {
             Act::Closing { period, keeps } => {
                 (*period < self.period() || !self.is_void(deed))
@@ -157,11 +139,6 @@ impl<'a> Reading<'a> {
             _ => false,
         };
         grounds.is_void || self.plan.closings_from(grounds.period).any(ends)
-    }
-
-    fn revocation(self, device: &DeviceId) -> Option<(DeedId, &'a Deed)> {
-        let found = self.plan.about(Topic::Lost(*device)).find(|(_, deed)| !self.is_void(deed));
-        found.filter(|_| !self.has_stood(device))
     }
 
     fn valid(self, device: &DeviceId) -> impl Iterator<Item = (DeedId, &'a Deed)> + use<'a> {

@@ -174,6 +174,7 @@ pub struct Cardholder {
 pub struct Disowned {
     pub callsign: String,
     pub device: String,
+    /// Empty if only the deputies' plan puts it out.
     pub notice: String,
 }
 

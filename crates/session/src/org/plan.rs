@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use muster_node::{Act, Channel, Deed, Reading};
+use muster_node::{Act, Channel, Deed, Issuer, Out, Reading};
 use serde::{Deserialize, Serialize};
 
 use crate::wording::MAX_NAMES;
@@ -173,7 +173,7 @@ impl Voided {
             let (deputy, (moved, revoked, closed)) = (by.callsign.to_string(), Default::default());
             let it = all.entry(by.deputy).or_insert(Self { deputy, moved, revoked, closed });
             match act {
-                Act::Revocation(lost) if plan.is_at_large(&lost.device) => {
+                Act::Revocation(lost) if plan.out(&lost.device, Issuer::Unknown).is_none() => {
                     it.revoked.insert(lost.callsign.to_string());
                 }
                 Act::Revocation(_) => {}
@@ -192,13 +192,11 @@ impl Overview {
         for Deed { by, act, .. } in plan.deeds().filter(|deed| !plan.is_void(deed)) {
             let Some(who) = act.subject() else { continue };
             let callsign = who.callsign.to_string();
-            if !plan.is_at_large(&who.device) {
-                it.revoked.insert(callsign);
+            if let Some(why) = plan.out(&who.device, Issuer::Unknown) {
+                it.revoked.extend((why != Out::Lapsed).then_some(callsign));
                 continue;
             }
-            if let Act::Enrolment { name, period, .. } = act
-                && !plan.has_lapsed(Some((by.deputy, *period)))
-            {
+            if let Act::Enrolment { name, .. } = act {
                 it.walk_ins.insert(format!("{name} ({callsign}, vouched for by {})", by.callsign));
             }
             for (channel, _) in plan.channels_of(&who.device, &[]) {

@@ -1,6 +1,6 @@
 //! Who in a call is who they say, as this device's organisation has it.
 
-use muster_node::{BranchId, CallStatus, Peer};
+use muster_node::{BranchId, CallStatus, Notice, Outcast, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::news::{CardHolder, Disowned};
@@ -28,7 +28,7 @@ impl Vetting {
             enrolled: peer.card().is_some(),
             verified: peer.verified(branch_id).iter().map(CardHolder::showing).collect(),
             guests: peer.guests(branch_id).iter().map(ToString::to_string).collect(),
-            revoked: peer.revoked_listeners(branch_id).iter().map(Disowned::of).collect(),
+            revoked: peer.revoked_listeners(branch_id).iter().map(Disowned::listening).collect(),
             barred: Vec::new(),
         }
     }
@@ -88,6 +88,11 @@ impl Vetting {
 }
 
 impl Disowned {
+    pub fn listening(Outcast { device, callsign, notice }: &Outcast) -> Self {
+        let notice = notice.as_ref().map(Notice::text).unwrap_or_default();
+        Self { callsign: callsign.to_string(), device: device.to_string(), notice }
+    }
+
     /// `listed` is what the call's list has for it.
     pub fn warning(&self, listed: Option<&str>) -> String {
         let Self { callsign, device, .. } = self;

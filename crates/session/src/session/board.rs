@@ -72,7 +72,7 @@ impl Session {
             let Some((opened, made, fresh)) = proved else { continue };
             let Opened { poster, channel, summary, .. } = &**opened;
             let (made, age) = (made.at(cx.now), fresh.at(cx.now));
-            let summary = summary.as_ref().filter(|_| !roll.revoked.contains(poster));
+            let summary = summary.as_ref().filter(|_| cx.peer.out(poster).is_none());
             parts.entry(channel).or_default().extend(summary.map(|summary| Part {
                 summary,
                 made,

@@ -14,9 +14,7 @@ impl Session {
         channel: &Channel,
         opening: Opening,
     ) -> Result<BranchId, Failure> {
-        if self.has_no_way_in(cx) {
-            return Err(Refusal::Revoked.into());
-        }
+        self.refuse_if_out(cx)?;
         let id = cx.peer.join_channel(cx.now, channel, opening)?;
         self.stay_in(channel);
         self.want(cx, id).channel = Some(channel.clone());

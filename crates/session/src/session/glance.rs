@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_node::{BranchId, CallStatus, Context, DeviceId, Name, Refusal, Right};
+use muster_node::{BranchId, CallStatus, Context, DeviceId, Name, Out, Refusal, Right};
 
 use super::Session;
 use super::call::ShownCall;
@@ -99,7 +99,7 @@ impl Session {
             watched_by: self.watchers(cx),
             channels: self.channels(cx),
             revoked: self.is_revoked(cx),
-            lapsed: self.has_lapsed(cx),
+            lapsed: self.own_out(cx) == Some(Out::Lapsed),
             is_ending: !self.stays_up
                 && cx.peer.current_ring().is_none()
                 && !self.rings.is_awaited()
@@ -136,7 +136,7 @@ impl Session {
             listen: self.listen.clone(),
             card: cx.peer.card().map(Cardholder::of),
             revoked: self.is_revoked(cx),
-            lapsed: self.has_lapsed(cx),
+            lapsed: self.own_out(cx) == Some(Out::Lapsed),
             other_versions: self.whereabouts.other_versions.clone(),
             lost_carriers: self.lost_carriers(cx),
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
@@ -155,7 +155,7 @@ impl Session {
     }
 
     fn is_revoked(&self, cx: &Context) -> bool {
-        self.is_disowned || self.is_shut(cx)
+        self.is_disowned || self.own_out(cx).is_some_and(|why| why != Out::Lapsed)
     }
 
     fn state(&self, cx: &Context, call: &ShownCall, status: &CallStatus) -> CallState {

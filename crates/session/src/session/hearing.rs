@@ -190,7 +190,7 @@ impl Session {
 }
 
 fn is_put_out(cx: &Context, view: &View, device: &DeviceId) -> bool {
-    view.barred.contains(device) || cx.peer.notices().revokes(device)
+    view.barred.contains(device) || cx.peer.out(device).is_some()
 }
 
 fn standing(status: &CallStatus, me: DeviceId) -> Standing {

@@ -22,6 +22,7 @@ mod network;
 mod notes;
 mod ordering;
 mod orders;
+mod out;
 mod plan;
 mod playing;
 mod positions;

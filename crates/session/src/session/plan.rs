@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_node::{
-    Act, BranchId, Card, Context, DeviceId, Offered, PlanEdit, PlanNews, Refusal, Time,
+    Act, BranchId, Context, DeviceId, Offered, Out, PlanEdit, PlanNews, Refusal, Time,
 };
 
 use super::call::CallStage;
@@ -28,7 +28,7 @@ pub struct PlanWatch {
     /// What a deputy has been told is void.
     voided: Vec<Voided>,
     /// Whether the office's notice about this device has been seen in this run.
-    has_erased: bool,
+    pub(super) has_erased: bool,
 }
 
 struct PlanCommand {
@@ -56,9 +56,7 @@ impl Session {
         let refused = |why| Reason::NotPossible.because(why);
         let known =
             BTreeSet::from_iter(cx.peer.desk().map_err(refused)?.channels().into_iter().cloned());
-        if self.is_shut(cx) {
-            return Err(Refusal::Revoked.into());
-        }
+        self.refuse_if_out(cx)?;
         let before = cx.peer.plan().to_plan();
         let acts = cx.peer.change_plan(cx.now, edit).map_err(refused)?;
         let named = acts.iter().filter_map(|act| Some(act.assignment()?.1.channel.clone()));
@@ -87,7 +85,7 @@ impl Session {
 
     /// Answers the commands that have waited enough, and erases a revoked card. Gives when it is next due.
     pub(super) fn review_plan(&mut self, cx: &mut Context) -> Option<Time> {
-        let is_noticed = cx.peer.notices().revokes(&self.device) || cx.peer.is_revoked();
+        let is_noticed = cx.peer.out(&self.device) == Some(Out::Noticed);
         if is_noticed && !std::mem::replace(&mut self.plan.has_erased, true) {
             self.host.erase_secrets(cx);
         }
@@ -106,7 +104,7 @@ impl Session {
             let signed =
                 Signed { told: told.len(), not_yet: moved.into_values().collect(), ..signed };
             let failure = match cx.peer.offered().filter(|_| is_enrolment) {
-                _ if cx.peer.notices().revokes(&self.device) => Some(Refusal::Revoked.into()),
+                _ if self.is_shut(cx) => self.refuse_if_out(cx).err(),
                 Some(Offered::Unanswered) => Some(Reason::Unreachable.because(UNANSWERED)),
                 Some(Offered::Unconfirmed) => Some(Reason::Unreachable.because(UNCONFIRMED)),
                 Some(Offered::Shown) | None => None,
@@ -170,7 +168,10 @@ impl Session {
     pub(super) fn handle_off_the_plan(&mut self, cx: &Context, id: BranchId) {
         self.left_unsent(cx, id).into_iter().for_each(|report| self.audience.tell(id, report));
         let has_another = self.calls.iter().any(|(other, call)| *other != id && call.is_shown());
-        let why = if self.is_shut(cx) { Refusal::Revoked } else { Refusal::Unassigned };
+        let why = match self.own_out(cx) {
+            Some(Out::Noticed | Out::Revoked(_)) => Refusal::Revoked,
+            Some(Out::Lapsed) | None => Refusal::Unassigned,
+        };
         if let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_open()) {
             call.stage = if call.is_shown() { CallStage::Leaving(cx.now) } else { CallStage::Over };
             call.put_out = (!has_another).then_some(why);
@@ -188,28 +189,12 @@ impl Session {
                     && act.off().iter().chain(act.assignment().map(|it| &it.1.channel)).any(is_it)
             };
             !cx.peer.card().iter().flat_map(|it| it.channels()).any(is_it)
-                && (moves.any(named) || self.has_no_way_in(cx))
+                && (moves.any(named) || self.is_shut(cx))
         };
         if let Some(call_name) = title.filter(is_lost) {
             let report = Report::Plan(PlanReport::Uncancelled { call_name });
             sink.clone().send(report.clone());
             self.audience.announce(report);
         }
-    }
-
-    /// Whether it has seen, signed, that its card is revoked. It then shows no text, position or replay.
-    pub(super) fn is_shut(&self, cx: &Context) -> bool {
-        self.plan.has_erased || cx.peer.notices().revokes(&self.device) || self.has_no_way_in(cx)
-    }
-
-    /// Whether its card is a walk-in's that has ended.
-    pub(super) fn has_lapsed(&self, cx: &Context) -> bool {
-        cx.peer.plan().has_lapsed(cx.peer.card().and_then(|card| card.credential().given_by()))
-    }
-
-    /// Whether its card is of no use even to ask with.
-    pub(super) fn has_no_way_in(&self, cx: &Context) -> bool {
-        cx.peer.plan().revocation_of(&self.device).is_some()
-            || cx.peer.card().is_some_and(Card::is_erased)
     }
 }

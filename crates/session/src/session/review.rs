@@ -138,8 +138,10 @@ impl Session {
         let revoked = cx.peer.revoked_listeners(id);
         let revoked = revoked.iter().filter(|_| call.is_shown());
         for notice in revoked.clone().filter(|it| !call.branch.overheard_by.contains(&it.device)) {
-            self.audience
-                .tell(id, Report::Overheard { by: Disowned::of(notice), call: id.to_string() });
+            self.audience.tell(
+                id,
+                Report::Overheard { by: Disowned::listening(notice), call: id.to_string() },
+            );
         }
         call.branch.overheard_by = revoked.map(|notice| notice.device).collect();
         let apart = call.is_shown() && cx.peer.is_apart(cx.now, id);

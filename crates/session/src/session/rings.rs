@@ -63,7 +63,8 @@ impl Rings {
             let seated = view.seats.iter().map(|seat| (&seat.device, &seat.name));
             let listed = seated.chain(view.absent.iter().map(|gone| (&gone.device, &gone.name)));
             self.revoked.extend(listed.filter_map(|(device, name)| {
-                Some((peer.notices().get(device)?.callsign.clone(), name.clone()))
+                peer.out(device)?;
+                Some((peer.plan().callsign_of(device)?.clone(), name.clone()))
             }));
         }
     }
@@ -75,7 +76,9 @@ impl Rings {
             let title = Name::plain(&format!("{name} {callsign}"));
             typed.split(' ').all(|word| title.split(' ').any(|own| own == word))
         };
-        let mut callsigns = peer.notices().iter().map(|notice| &notice.callsign);
+        let subjects = peer.plan().deeds().filter_map(|deed| deed.act.subject());
+        let out = subjects.filter(|it| peer.out(&it.device).is_some()).map(|it| &it.callsign);
+        let mut callsigns = peer.notices().iter().map(|notice| &notice.callsign).chain(out);
         let exact = callsigns.find(|callsign| Name::plain(callsign.as_str()) == typed);
         exact.or_else(|| self.revoked.iter().find(fits).map(|(callsign, _)| callsign))
     }
@@ -103,13 +106,8 @@ impl Session {
             {
                 return Err(RingError::NotRinging.into());
             }
-            Dial::Ring(_) if self.has_no_way_in(cx) => {
-                return Err(muster_node::Refusal::Revoked.into());
-            }
-            Dial::Ring(_) if self.has_lapsed(cx) => {
-                return Err(Reason::NotOnCard.because(crate::wording::LAPSED));
-            }
             Dial::Ring(name) => {
+                self.refuse_if_out(cx)?;
                 // Missed rings outlast a restart, and the peer's memory of callers does not.
                 let missed = self.standby.desk.missed(self.moment(cx)).into_iter();
                 missed.flat_map(|it| it.callsign.parse()).for_each(|it| cx.peer.know_callsign(it));

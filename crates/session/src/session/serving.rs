@@ -101,8 +101,8 @@ impl Session {
             }
             ControlRequest::Network => ControlReply::Now(self.network(cx)),
             ControlRequest::Notices(notices) => {
-                let is_in_vain =
-                    cx.peer.is_revoked() && notices.iter().any(|it| it.device != self.device);
+                let is_in_vain = cx.peer.out(&self.device) == Some(muster_node::Out::Noticed)
+                    && notices.iter().any(|it| it.device != self.device);
                 cx.peer.take_notices(notices);
                 return if is_in_vain { Err(Failure::revoked_messenger()) } else { Ok(()) };
             }

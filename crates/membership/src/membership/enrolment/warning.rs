@@ -68,7 +68,7 @@ impl Membership {
 
     /// The notice about `device` that we hold, or have been warned with. No stranger's notice counts
     /// against one whom our own organisation vouches for.
-    pub(in crate::membership) fn warning_of(&self, device: &DeviceId) -> Option<&Notice> {
+    pub fn warning_of(&self, device: &DeviceId) -> Option<&Notice> {
         let is_verified = || self.enrolment.acquaintances.verified.contains_key(device);
         let warning = || self.enrolment.warnings.held.get(device).filter(|_| !is_verified());
         self.enrolment.notices.get(device).or_else(warning)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, Digest, Random, Time, Window, ms, wire};
 use muster_link::{Hail, Transmit};
 use muster_net::Alias;
-use muster_org::{Card, Notice, Notices, Summary};
+use muster_org::{Card, Issuer, Notice, Notices, Summary};
 
 use super::carriage::Receipts;
 use super::directory::{MAX_FOUND, SHORTEST_TURN};
@@ -56,8 +56,7 @@ pub struct Client {
     /// Who has last proved itself there, and whether it carried. These outlast a session.
     pub device: Option<DeviceId>,
     pub carries: Option<bool>,
-    /// If its card is a walk-in's.
-    pub given_by: Option<(DeviceId, muster_org::Period)>,
+    pub issuer: Issuer,
     /// How many hails have been answered there since its last reply.
     hails: u8,
     /// When it is next hailed, and whether the last hail has yet to be answered.
@@ -105,7 +104,7 @@ impl Client {
             reason,
             device,
             carries,
-            given_by: None,
+            issuer: Issuer::Unknown,
             hails,
             hail_at,
             is_hailed,
@@ -291,7 +290,7 @@ impl Client {
                 // One check for each request that we have sent.
                 line.open_from = line.next;
                 line.introducer = Some(line.session.check(&proof, card, notices)?);
-                self.given_by = proof.given_by();
+                self.issuer = proof.issuer();
                 (line.outside, self.device) = (line.was_seen_at, line.introducer);
                 (Duration::ZERO, None)
             }

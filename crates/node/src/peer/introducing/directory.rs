@@ -10,7 +10,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, Digest, Random, Time, ms};
 use muster_link::Transmit;
 use muster_net::{Alias, Knock};
-use muster_org::{Card, Notice, Notices, Period, Reading};
+use muster_org::{Card, Issuer, Notice, Notices, Reading};
 
 use self::carrying::Account;
 use super::StreamAddress;
@@ -50,8 +50,7 @@ pub struct Directory {
 struct Listing {
     session: IntroSession,
     device: DeviceId,
-    /// If its card is a walk-in's.
-    given_by: Option<(DeviceId, Period)>,
+    issuer: Issuer,
     alias: Alias,
     /// Where its knock came from. Only somebody there can have the key.
     address: SocketAddr,
@@ -106,7 +105,7 @@ impl Directory {
             }
             IntroducerRequest::Ask(question, gossip) => {
                 // One whom the plan disowns keeps its session only to be told so.
-                let is_lost = plan.disowns(&entry.device, entry.given_by);
+                let is_lost = plan.out(&entry.device, entry.issuer).is_some();
                 let question = if is_lost { Lookup::default() } else { question };
                 let named =
                     question.sought.iter().flat_map(|tag| self.under(now, *tag, Some(id), notices));
@@ -133,8 +132,8 @@ impl Directory {
         Some((Transmit { to: from, bytes: entry.session.seal(number, &reply) }, notice))
     }
 
-    pub fn given_by(&self, session: &SessionId) -> Option<(DeviceId, Period)> {
-        self.clients.get(session)?.given_by
+    pub fn issuer(&self, session: &SessionId) -> Option<Issuer> {
+        Some(self.clients.get(session)?.issuer)
     }
 
     /// Where the clients are that have not missed their turn.
@@ -231,7 +230,7 @@ impl Directory {
         let entry = Listing {
             session,
             device,
-            given_by: proof.given_by(),
+            issuer: proof.issuer(),
             alias,
             address: from,
             number,

@@ -1,8 +1,8 @@
 //! Optional messages between a client and its introducer, either way, whether or not that carries.
 
-use muster_base::{DeviceId, Time};
+use muster_base::Time;
 use muster_link::Transmit;
-use muster_org::{Notices, Period};
+use muster_org::{Issuer, Notices};
 
 use super::Introducing;
 use super::parcel::Parcel;
@@ -18,12 +18,12 @@ impl Introducing {
         introducers.chain(self.directory.contacts(now, notices))
     }
 
-    /// Which deputy has given `contact` its card, and for which period, if that is a walk-in's.
-    pub(in crate::peer) fn given_by(&self, contact: &Contact) -> Option<(DeviceId, Period)> {
+    /// Who has signed the card that `contact` has shown in its session.
+    pub(in crate::peer) fn issuer(&self, contact: &Contact) -> Option<Issuer> {
         match &contact.way {
-            Way::Client(id) => self.directory.given_by(id),
+            Way::Client(id) => self.directory.issuer(id),
             Way::Introducer(_) => {
-                self.clients.iter().find(|it| it.device == Some(contact.device))?.given_by
+                Some(self.clients.iter().find(|it| it.device == Some(contact.device))?.issuer)
             }
             Way::Seat(..) => None,
         }

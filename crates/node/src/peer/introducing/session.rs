@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use muster_base::{DeviceId, Digest, Random, Signature, wire};
 use muster_link::Aead;
 use muster_net::{Alias, PARCELS};
-use muster_org::{Card, Notice, Notices, Pass, Period, Summary};
+use muster_org::{Card, Issuer, Notice, Notices, Pass, Summary};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -104,9 +104,8 @@ pub struct CardProof {
 }
 
 impl CardProof {
-    /// Says so if the card is a walk-in's.
-    pub fn given_by(&self) -> Option<(DeviceId, Period)> {
-        self.pass.given_by()
+    pub fn issuer(&self) -> Issuer {
+        self.pass.issuer()
     }
 }
 

@@ -13,7 +13,7 @@ use muster_base::{Time, ms, wire};
 use muster_link::Links;
 use muster_membership::Ticket;
 use muster_net::{LinkEvent, Role};
-use muster_org::{Card, Credential, Notice, Notices, Pass, Period, Reading};
+use muster_org::{Card, Credential, Issuer, Notice, Notices, Pass, Reading};
 use serde::{Deserialize, Serialize};
 
 use super::{Direction, Miss};
@@ -80,8 +80,7 @@ pub struct Line {
     say_at: Time,
     closes_at: Time,
     ended: bool,
-    /// If its card is a walk-in's.
-    given_by: Option<(DeviceId, Period)>,
+    issuer: Issuer,
     is_unplanned: bool,
 }
 
@@ -132,7 +131,7 @@ impl Lines {
     /// Ends the lines of those whom a deputy has revoked, and of walk-ins whose cards have ended. They are shown no credential.
     pub fn end_unplanned(&mut self, now: Time, plan: Reading) {
         for line in &mut self.lines {
-            if line.device.is_some_and(|it| plan.disowns(&it, line.given_by)) {
+            if line.device.is_some_and(|it| plan.out(&it, line.issuer).is_some()) {
                 line.is_unplanned = true;
                 line.end(now, Some(Miss::Revoked));
             }
@@ -223,7 +222,7 @@ impl Lines {
             say_at: now,
             closes_at: now + SILENCE,
             ended: false,
-            given_by: None,
+            issuer: Issuer::Unknown,
             is_unplanned: false,
         });
         Some(())
@@ -249,7 +248,7 @@ impl Lines {
             Paper::Credential(_) if line.who.is_some() => {}
             Paper::Pass(..) if line.device.is_some() => {}
             Paper::Credential(who) if card.recognises(&who) && speaks_for(&who.device) => {
-                line.given_by = who.given_by();
+                line.issuer = who.issuer();
                 (line.device, line.who, line.say_at) = (Some(who.device), Some(who), now);
             }
             Paper::Pass(device, pass)
@@ -257,7 +256,7 @@ impl Lines {
                     && pass.is_signed(card.organisation(), &device)
                     && speaks_for(&device) =>
             {
-                (line.device, line.given_by, line.say_at) = (Some(device), pass.given_by(), now);
+                (line.device, line.issuer, line.say_at) = (Some(device), pass.issuer(), now);
             }
             _ => {
                 // One try for each knock, because only knocks are rate-limited.

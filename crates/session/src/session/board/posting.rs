@@ -72,7 +72,7 @@ impl Session {
         let lost = self.hearing(cx, status).lost;
         let people = view.into_iter().flat_map(|it| &it.seats).filter(|it| it.kind.is_person());
         // A call of two cannot vote it out.
-        let people = people.filter(|it| !cx.peer.roll().revoked.contains(&it.device));
+        let people = people.filter(|it| cx.peer.out(&it.device).is_none());
         let present =
             people.map(|seat| &seat.device).filter(|seat| lost.iter().all(|it| it.who != **seat));
         let is_guest =

@@ -106,8 +106,7 @@ impl People {
                 person.lost_at = Some(cx.now);
             }
         }
-        self.revoked =
-            self.known.keys().filter(|it| cx.peer.notices().revokes(it)).copied().collect();
+        self.revoked = self.known.keys().filter(|it| cx.peer.out(it).is_some()).copied().collect();
         while self.known.len() > MAX_KNOWN {
             let oldest = self.known.iter().min_by_key(|(_, it)| (it.is_in_touch, it.lost_at));
             oldest.map(|(device, _)| *device).and_then(|device| self.known.remove(&device));

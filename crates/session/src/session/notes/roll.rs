@@ -37,7 +37,7 @@ impl Session {
         let line = |(device, line): (&DeviceId, Option<&RollLine>)| {
             let Sighting { callsign, contact, position } = self.sighting(call_id, device, line);
             let mut who = name(device, line.map(|it| &it.name));
-            let callsign = callsign.filter(|_| !cx.peer.notices().revokes(device));
+            let callsign = callsign.filter(|_| cx.peer.out(device).is_none());
             callsign.iter().for_each(|callsign| who.subject = format!("{} ({callsign})", who.name));
             let kept = position.map(|(position, then)| aged_since(position, then, self.stamp()));
             Unanswered {

@@ -184,7 +184,7 @@ fn check_channel(cx: &Context, channel: &Channel) -> Result<(), Failure> {
 fn pick<'a>(cx: &'a Context, names: &[String]) -> Result<&'a HeldOrder, Failure> {
     let shelf = cx.peer.orders();
     let is_open = |held: &&HeldOrder| {
-        let is_void = held.ended_by.iter().any(|it| cx.peer.notices().revokes(&it.sender()));
+        let is_void = held.ended_by.iter().any(|it| cx.peer.out(&it.sender()).is_some());
         held.stands() || held.order.text.is_some() && is_void && !names.is_empty()
     };
     let is_named = |held: &&HeldOrder| {

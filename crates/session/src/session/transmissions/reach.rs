@@ -239,9 +239,7 @@ impl Reach {
         // It is not meant for the shut out.
         let barred = cx.peer.barred_listeners(branch_id);
         let is_meant = |it: &DeviceId| {
-            *it != me
-                && !cx.peer.notices().revokes(it)
-                && barred.iter().all(|seat| seat.device != *it)
+            *it != me && cx.peer.out(it).is_none() && barred.iter().all(|seat| seat.device != *it)
         };
         for device in BTreeSet::from_iter(members.filter(is_meant)) {
             let view = newest(&device).unwrap_or(view);

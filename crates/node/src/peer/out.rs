@@ -1,0 +1,55 @@
+//! Who is out of the organisation. [`muster_org::Reading::out`] says, and this gives it the cards that the device has seen.
+
+use muster_org::{Issuer, Out};
+
+use super::Peer;
+use crate::{BranchId, Contact, DeviceId, Name, Notice};
+
+/// A device that is out, and has yet to be put out of a call.
+#[derive(Clone, Debug)]
+pub struct Outcast {
+    /// Which.
+    pub device: DeviceId,
+    /// Whose it was.
+    pub callsign: Name,
+    /// The office's, if that is the cause.
+    pub notice: Option<Notice>,
+}
+
+impl Peer {
+    /// Why `device` is out, if it is known to be. That may be this one. A guest knows it on a member's word.
+    pub fn out(&self, device: &DeviceId) -> Option<Out> {
+        let calls = || self.calls.branches().map(|it| &it.membership);
+        if *device == self.device() {
+            let shown = calls().any(|it| it.is_disowned()).then_some(Out::Noticed);
+            return shown.or_else(|| self.plan().holder_out(self.card()?));
+        }
+        let issuer = calls().map(|it| it.issuer(device)).find(|it| *it != Issuer::Unknown);
+        // No stranger's notice counts against one whom our own organisation vouches for.
+        let warned = (issuer.is_none() && self.warnings.revokes(device)).then_some(Out::Noticed);
+        warned.or_else(|| self.plan().out(device, issuer.unwrap_or_default()))
+    }
+
+    /// Those in a call who are out. They cannot hear what [`Self::speak`] sends.
+    pub fn revoked_listeners(&self, branch_id: BranchId) -> Vec<Outcast> {
+        let Some(call) = self.calls.branch(branch_id).map(|it| &it.membership) else {
+            return Vec::new();
+        };
+        let out = call.listening_seats().filter(|seat| call.out(&seat.device).is_some());
+        out.map(|seat| {
+            let (device, notice) = (seat.device, call.warning_of(&seat.device).cloned());
+            let callsign = notice.as_ref().map(|it| &it.callsign);
+            let callsign = callsign.or(call.callsign(&device)).or(self.plan().callsign_of(&device));
+            Outcast { device, callsign: callsign.unwrap_or(&seat.name).clone(), notice }
+        })
+        .collect()
+    }
+
+    /// Whether `contact` is out. An introducer and its clients have shown each other their cards.
+    pub(super) fn disowns(&self, contact: &Contact) -> bool {
+        match self.introducing.as_ref().and_then(|it| it.issuer(contact)) {
+            Some(issuer) => self.plan().out(&contact.device, issuer).is_some(),
+            None => self.out(&contact.device).is_some(),
+        }
+    }
+}

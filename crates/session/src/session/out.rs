@@ -1,0 +1,32 @@
+//! What the person meets when this device is out of its organisation.
+
+use muster_node::{Context, Out, Refusal};
+
+use super::Session;
+use crate::failure::{Failure, Reason};
+
+/// What a command fails with on a device that is out, or for such a card.
+impl From<Out> for Failure {
+    fn from(why: Out) -> Self {
+        match why {
+            Out::Noticed | Out::Revoked(_) => Refusal::Revoked.into(),
+            Out::Lapsed => Reason::NotOnCard.because(crate::wording::LAPSED),
+        }
+    }
+}
+
+impl Session {
+    /// Why this device is out, if it has seen that signed. A notice that was shown in a call outlasts the call.
+    pub(super) fn own_out(&self, cx: &Context) -> Option<Out> {
+        self.plan.has_erased.then_some(Out::Noticed).or_else(|| cx.peer.out(&self.device))
+    }
+
+    /// Whether it is. It then shows no text, position or replay.
+    pub(super) fn is_shut(&self, cx: &Context) -> bool {
+        self.own_out(cx).is_some()
+    }
+
+    pub(super) fn refuse_if_out(&self, cx: &Context) -> Result<(), Failure> {
+        self.own_out(cx).map_or(Ok(()), |why| Err(why.into()))
+    }
+}
