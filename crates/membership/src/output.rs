@@ -475,6 +475,12 @@ pub enum Sabotage {
     /// A call's list for an order leaves out the dropped.
     #[cfg(feature = "sabotage")]
     ListOnlyTheSeated,
+    /// A call that asks always has more to do.
+    #[cfg(feature = "sabotage")]
+    SpinInACall,
+    /// So has its vote.
+    #[cfg(feature = "sabotage")]
+    SpinInTheVote,
 }
 
 /// What the lab may see and break. The default sees and breaks nothing.

@@ -41,7 +41,7 @@ pub(super) struct SimHost {
     snapshot: SimDisk,
     dice: Dice,
     records: Vec<LifeRecord>,
-    failure: Option<String>,
+    pub failure: Option<String>,
 }
 
 struct SimProcess {
@@ -259,8 +259,13 @@ impl SimHost {
     }
 
     pub fn poll_action(&mut self, now: Time) -> Option<Action> {
-        let SimProcess { peer, actor, .. } = &mut **self.process.as_mut()?;
-        let action = peer.poll_action(now)?;
+        let SimProcess { peer, actor, index, .. } = &mut **self.process.as_mut()?;
+        let action = peer.poll_action(now);
+        if let Some(name) = muster_node::Turns::poll_overrun() {
+            self.failure
+                .get_or_insert(format!("peer {index} spins in the loop of {name}, at {now:?}"));
+        }
+        let action = action?;
         actor.handle_action(now, peer, &action);
         Some(action)
     }

@@ -132,6 +132,11 @@ impl Incident {
         self
     }
 
+    /// What has gone wrong with the peers' processes, such as a loop that does not end.
+    pub fn failures(&self) -> Vec<String> {
+        self.sim.hosts.iter().filter_map(|host| host.failure.clone()).collect()
+    }
+
     /// Lets this many milliseconds pass.
     pub fn advance(&mut self, millis: u64) -> &mut Self {
         self.run_for(Duration::from_millis(millis));

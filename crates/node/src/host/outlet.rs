@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 use super::app::{App, Context};
 use super::ways::Ways;
 use super::writer::Job;
-use crate::{Action, DiskJob, Machine, Socket, Time, Transmit};
+use crate::{Action, DiskJob, Machine, Socket, Time, Transmit, Turns};
 
 /// The driver's ways out, lent for one wake.
 pub(super) struct Outlet<'a> {
@@ -17,6 +17,7 @@ pub(super) struct Outlet<'a> {
     pub writes: &'a Sender<Job>,
     /// What is `outgoing` has been given out since then.
     pub since: Time,
+    pub turns: &'a mut Turns,
 }
 
 impl Outlet<'_> {
@@ -53,11 +54,17 @@ impl Outlet<'_> {
                     continue;
                 }
                 action => {
+                    let may_go_on = matches!(action, Action::Play(..))
+                        || self.turns.take(now, "the application");
                     app.handle_action(cx, action);
-                    continue;
+                    if may_go_on { continue } else { break }
                 }
             };
             self.to_disk(Job::Store(write))?;
+        }
+        self.turns.settle();
+        if let Some(name) = Turns::poll_overrun() {
+            tracing::error!("a bug: the loop of {name} does not end, and is cut short");
         }
         if has_spoken && !self.outgoing.is_empty() {
             self.send(app, cx);

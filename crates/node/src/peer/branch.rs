@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{BranchId, DeviceId, Incarnation, Random, Time, ms};
+use muster_base::{BranchId, DeviceId, Incarnation, Random, Time, Turns, ms};
 use muster_link::Links;
 use muster_media::{Frame, Media, MediaEvent};
 use muster_membership::{
@@ -55,6 +55,8 @@ pub(super) struct Branch {
     pub new_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
     untold: Vec<(Time, Event)>,
+    output_turns: Turns,
+    event_turns: Turns,
     /// Whether anybody at this device can hear what it plays.
     pub listening: bool,
     /// Whether it is a trial whose people have yet to vote on our bars. We play none of them meanwhile.
@@ -121,6 +123,8 @@ impl Branch {
             turned_away: Vec::new(),
             new_bars: None,
             untold: Vec::new(),
+            output_turns: Turns::default(),
+            event_turns: Turns::default(),
             awaits_bars: false,
             listening: true,
             audience: Audience::default(),
@@ -286,12 +290,14 @@ impl Branch {
         }
         self.take_in(now, shared, actions);
         while !self.is_over()
+            && self.output_turns.take(now, "a branch's outputs")
             && let Some(output) = self.membership.poll_output(now, &mut self.links)
         {
             self.changing_until = now + CHANGE;
             self.handle_output(now, output, shared, actions);
             self.pass_events(now, shared, actions);
         }
+        self.output_turns.settle();
         // The audience must know the moment, though nobody is talking.
         if !self.media.to_let_back(|device| !self.membership.may_hear(device)).is_empty() {
             self.shut_out(now);
@@ -312,7 +318,7 @@ impl Branch {
     }
 
     fn pass_events(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {
-        while !self.is_over() {
+        while !self.is_over() && self.event_turns.take(now, "a branch's events") {
             if let Some(event) = self.links.poll_event() {
                 match event {
                     LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
@@ -338,6 +344,7 @@ impl Branch {
                 break;
             }
         }
+        self.event_turns.settle();
     }
 
     fn hear(&mut self, now: Time, from: (Incarnation, bool), packet: &[u8]) {

@@ -63,12 +63,6 @@ enum Outcome {
     Rebuffed,
 }
 
-impl Crossing {
-    pub fn new(now: Time, from: BranchId, to: BranchId, cause: Cause) -> Self {
-        Self { from, to, aim: to, cause, since: now, until: now + PATIENCE, is_astray: false }
-    }
-}
-
 impl Call {
     /// See [`crate::Peer::regroup`].
     pub fn regroup(&mut self, cx: &mut Context, id: BranchId) -> Result<BranchId, CommandError> {
@@ -126,6 +120,27 @@ impl Call {
             it.spare_gate_of(now, net, &own.membership);
         });
         self.tried = self.tried.filter(|(last, _)| *last == to).or(Some((to, now)));
+        self.set_out(now, from, to, cause);
+    }
+
+    /// Sets out, unasked, for a branch that the person has left. False if that will not have us.
+    pub(super) fn go_back(&mut self, now: Time, from: BranchId, to: BranchId) -> bool {
+        if self.is_rebuffed(now, to) {
+            return false;
+        }
+        self.branch_mut(to).into_iter().for_each(|it| it.lend(|it, net| it.resume(now, net)));
+        self.set_out(now, from, to, Cause::Person);
+        true
+    }
+
+    /// Only a person, or a vote, tries such a branch again.
+    pub(super) fn is_rebuffed(&self, now: Time, relative: BranchId) -> bool {
+        self.rebuffs.get(&relative) > Some(&now)
+    }
+
+    /// The one place where a crossing begins.
+    fn set_out(&mut self, now: Time, from: BranchId, to: BranchId, cause: Cause) {
+        let until = now + PATIENCE;
         let is_stronger = |old| match cause {
             Cause::Regroup => true,
             Cause::Ticket => old == Cause::Person,
@@ -134,7 +149,7 @@ impl Call {
         self.place = Place::Crossing(match self.crossing().filter(|it| it.to == to) {
             Some(old) if is_stronger(old.cause) => Crossing { cause, ..old },
             Some(old) => old,
-            None => Crossing::new(now, from, to, cause),
+            None => Crossing { from, to, aim: to, cause, since: now, until, is_astray: false },
         });
     }
 

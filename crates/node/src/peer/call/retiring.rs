@@ -10,7 +10,7 @@ use muster_base::{BranchId, ms};
 use muster_membership::{Event, Keepsakes};
 
 use super::consent::is_voted;
-use super::crossing::{Cause, Crossing, PATIENCE};
+use super::crossing::PATIENCE;
 use super::{Call, Context, Place};
 use crate::peer::Action;
 use crate::peer::branch::{Branch, Role};
@@ -134,8 +134,7 @@ impl Call {
             && !next.membership.has_quorum()
         {
             // We closed a past view. To go back is the return that we had asked for.
-            old.lend(|it, net| it.resume(now, net));
-            self.place = Place::Crossing(Crossing::new(now, successor, id, Cause::Person));
+            return self.go_back(now, successor, id);
         } else {
             return false;
         }

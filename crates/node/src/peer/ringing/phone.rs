@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use muster_base::{BranchId, DeviceId, Incarnation, Name, Random, Time, ms};
+use muster_base::{BranchId, DeviceId, Incarnation, Name, Random, Time, Turns, ms};
 use muster_org::{Card, Credential};
 
 use super::Direction::{self, Incoming, Outgoing};
@@ -35,6 +35,7 @@ pub struct Phone {
     /// As of when the last ring was placed, since a member may be dropped during the search.
     known: Known,
     rings: u32,
+    turns: Turns,
 }
 
 struct Current {
@@ -53,8 +54,8 @@ enum With {
 impl Phone {
     pub fn new(card: Card, mut random: Random) -> Self {
         let doorbell = doorbell(&card, &mut random);
-        let (placed, current, callers, callsigns, known, rings) = Default::default();
-        Self { card, random, doorbell, placed, current, callers, callsigns, known, rings }
+        let (placed, current, callers, callsigns, known, rings, turns) = Default::default();
+        Self { card, random, doorbell, placed, current, callers, callsigns, known, rings, turns }
     }
 
     pub fn ring(&self) -> Option<&Ring> {
@@ -131,9 +132,12 @@ impl Phone {
             self.doorbell = doorbell(&self.card, &mut self.random);
         }
         self.look(now, peer);
-        while let Some(state) = self.next_state(now, peer) {
+        while self.turns.take(now, "a ring")
+            && let Some(state) = self.next_state(now, peer)
+        {
             self.enter(now, peer, state);
         }
+        self.turns.settle();
         let rings = |(line, _): &(&Line, _)| matches!(line.heard, LineState::Ring(_));
         let callers = self.doorbell.proven().filter(rings);
         for (line, who) in callers.map(|(line, who)| (line.peer, who.clone())).collect::<Vec<_>>() {

@@ -221,11 +221,14 @@ impl Session {
         if own.is_empty() {
             return Err(Reason::NotPossible.because(format!("this device has no {}", word(&like))));
         }
-        while let Some((branch_id, note)) = own.pop().or_else(|| {
-            let twin = cx.peer.board().cancelled_elsewhere(self.device).pop()?;
-            let last = cx.peer.board().title(twin.call_id).map(|it| it.0);
-            Some((self.shown_call(twin.call_id).or(last)?, twin))
-        }) {
+        let mut turns = muster_node::Turns::default();
+        while turns.take(cx.now, "a cancel")
+            && let Some((branch_id, note)) = own.pop().or_else(|| {
+                let twin = cx.peer.board().cancelled_elsewhere(self.device).pop()?;
+                let last = cx.peer.board().title(twin.call_id).map(|it| it.0);
+                Some((self.shown_call(twin.call_id).or(last)?, twin))
+            })
+        {
             let end = self.withdraw_in(cx, branch_id, &like)?;
             if matches!(like, Body::Alert(_)) {
                 self.warn_of_cancel(cx, branch_id, sink);
