@@ -30,6 +30,7 @@ mod report;
 mod restarts;
 mod rings;
 mod saved_homes;
+mod saving;
 mod side_by_side;
 mod sound;
 mod support;

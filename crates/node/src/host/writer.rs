@@ -86,8 +86,11 @@ impl<D: Disk, A: App> Writer<D, A> {
                 });
             }
             Job::Store(DiskJob::SaveOrders(page)) => {
-                let is_saved = self.store.save_orders(&page).is_ok();
-                self.driver.post(move |_, cx| cx.peer.orders_mut().handle_saved(is_saved));
+                let result = self.store.save_orders(&page);
+                self.driver.post(move |app, cx| {
+                    app.handle_orders_saved(cx, &result);
+                    cx.peer.orders_mut().handle_saved(result.is_ok());
+                });
             }
             Job::Store(DiskJob::TryDisk) => {
                 let written = self.store.try_disk().is_ok();

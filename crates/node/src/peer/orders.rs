@@ -38,8 +38,8 @@ impl Orders {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         let is_busy = !self.exchange.is_idle(&self.shelf);
-        is_busy
-            .then(|| self.exchange.poll_timeout().into_iter().chain(self.shelf.page_due()).min())?
+        let exchange = is_busy.then(|| self.exchange.poll_timeout()).flatten();
+        exchange.into_iter().chain(self.shelf.page_due()).min()
     }
 }
 
@@ -66,6 +66,7 @@ impl Peer {
     /// Lets the exchange work. True if it has given a call something to send.
     pub(super) fn pass_orders(&mut self, now: Time) -> bool {
         if self.orders.exchange.is_idle(&self.orders.shelf) {
+            self.drain_shelf(now);
             return false;
         }
         let views = self.newest_views().map(|it| u64::from(it.number.0)).sum();
@@ -79,13 +80,18 @@ impl Peer {
         let is_revoked = |it: &DeviceId| self.notices.revokes(it) || self.warnings.revokes(it);
         let is_full = || self.calls.branches().any(|it| !it.links.pace(now, Work::Bulk).is_zero());
         exchange.work(now, shelf, &is_revoked, &is_full);
-        self.actions.extend(std::iter::from_fn(|| shelf.poll_news()).map(Action::Order));
-        self.actions.extend(shelf.poll_page(now).map(Action::SaveOrders));
+        self.drain_shelf(now);
         let mut has_sent = false;
         while let Some((to, bytes)) = self.orders.exchange.poll_message() {
             has_sent |= self.send_extra(now, &to, KIND, bytes);
         }
         has_sent
+    }
+
+    fn drain_shelf(&mut self, now: Time) {
+        let shelf = &mut self.orders.shelf;
+        self.actions.extend(std::iter::from_fn(|| shelf.poll_news()).map(Action::Order));
+        self.actions.extend(shelf.poll_page(now).map(Action::SaveOrders));
     }
 
     fn survey(&self, now: Time) -> Survey<Contact> {

@@ -212,6 +212,13 @@ impl Board {
         }
     }
 
+    /// Whether it has taken this note with its marks, or refused them. `None` while a write may yet put them there.
+    pub fn has_saved(&self, id: NoteId) -> Option<bool> {
+        let is_writing = self.saving.writing.iter().any(|it| it.contains(&id)) && !self.is_hung();
+        (!is_writing && !self.saving.awaited.contains(&id))
+            .then(|| self.get(id).map_or(self.is_writable(), |it| !it.is_refused))
+    }
+
     /// Whether the disk took the last page.
     pub fn is_writable(&self) -> bool {
         !self.saving.has_failed

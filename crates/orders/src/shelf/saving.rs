@@ -19,18 +19,22 @@ type Page = (DeviceId, VecDeque<OrderId>, Vec<(HeldOrder, Option<Tally>)>);
 pub(super) struct Saving {
     is_changed: bool,
     is_counted: bool,
-    is_writing: bool,
+    /// How many changes there have been, and how many the write under way holds.
+    edition: u64,
+    writing: Option<u64>,
+    /// How many the last write held that the disk has answered for, and whether it refused that.
+    answered: u64,
     has_failed: bool,
     written_at: Time,
 }
 
 impl Saving {
     pub fn note_change(&mut self) {
-        self.is_changed = true;
+        (self.is_changed, self.edition) = (true, self.edition + 1);
     }
 
     pub fn note_count(&mut self) {
-        self.is_counted = true;
+        (self.is_counted, self.edition) = (true, self.edition + 1);
     }
 }
 
@@ -38,7 +42,9 @@ impl Shelf {
     /// What to write and sync, if anything is due. [`Self::handle_saved`] must follow.
     pub fn poll_page(&mut self, now: Time) -> Option<Vec<u8>> {
         self.page_due().filter(|due| *due <= now)?;
-        self.saving = Saving { is_writing: true, written_at: now, ..Saving::default() };
+        let saving = &mut self.saving;
+        (saving.is_changed, saving.is_counted) = (false, false);
+        (saving.writing, saving.written_at) = (Some(saving.edition), now);
         let own = |it: &HeldOrder| it.order.sender() == self.me;
         let held = Vec::from_iter(self.held.iter().map(|it| (it, own(it).then_some(&it.tally))));
         Some(wire::encode(&(self.me, &self.over, held)))
@@ -46,9 +52,9 @@ impl Shelf {
 
     /// When [`Self::poll_page`] next gives one.
     pub fn page_due(&self) -> Option<Time> {
-        let Saving { is_changed, is_counted, is_writing, has_failed, written_at } = self.saving;
+        let Saving { is_changed, is_counted, writing, has_failed, written_at, .. } = self.saving;
         match () {
-            _ if is_writing => None,
+            _ if writing.is_some() => None,
             _ if has_failed => Some(written_at + RETRY),
             _ if is_changed => Some(written_at),
             _ => is_counted.then(|| written_at + COUNTS_WAIT),
@@ -57,13 +63,34 @@ impl Shelf {
 
     /// Takes the result of the last write.
     pub fn handle_saved(&mut self, is_saved: bool) {
-        (self.saving.is_writing, self.saving.has_failed) = (false, !is_saved);
+        let Some(edition) = self.saving.writing.take() else { return };
+        (self.saving.answered, self.saving.has_failed) = (edition, !is_saved);
         self.news.push_back(OrderNews::Saved(is_saved));
+    }
+
+    /// Has all that waits written now.
+    pub fn flush(&mut self) {
+        self.saving.is_changed |= self.saving.is_counted;
+    }
+
+    /// Names the shelf as it is now, for [`Self::has_saved`].
+    pub fn edition(&self) -> u64 {
+        self.saving.edition
+    }
+
+    /// Whether the disk has taken the shelf as it was then, or refused it. `None` until it has answered.
+    pub fn has_saved(&self, edition: u64) -> Option<bool> {
+        (self.saving.answered >= edition).then_some(self.is_writable())
+    }
+
+    /// Whether the disk took the last page.
+    pub fn is_writable(&self) -> bool {
+        !self.saving.has_failed
     }
 
     /// Whether all but the latest counts is on disk.
     pub fn is_saved(&self) -> bool {
-        !(self.saving.is_changed || self.saving.is_writing || self.saving.has_failed)
+        !(self.saving.is_changed || self.saving.writing.is_some() || self.saving.has_failed)
     }
 
     /// Takes back the last page. If that was another device's, its person has seen nothing. False if it makes no sense.

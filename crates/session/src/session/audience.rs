@@ -6,8 +6,9 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use muster_node::{BranchId, CallId, DeviceId, Time};
+use muster_node::{Awaited, BranchId, CallId, DeviceId, Time};
 
+use super::saving::{Reply, Then};
 use crate::failure::{Failure, Reason};
 use crate::report::{HowEnded, Report};
 
@@ -24,8 +25,8 @@ pub struct Readers {
     waiters: Vec<Waiter>,
     /// Waiters that have had their answer, and are let go once it is known whether the peer stays.
     answered: Vec<Subscriber>,
-    /// See [`Self::deciders`].
-    deciders: Vec<(BranchId, Waiter)>,
+    /// The commands that wait for the disk.
+    pub(super) replies: Vec<Reply>,
     /// For the screens, which may open only after it has happened. The next review dates each.
     news: VecDeque<(Option<Time>, Arc<Report>)>,
 }
@@ -95,6 +96,11 @@ impl Readers {
         self.waiters.push(waiter);
     }
 
+    /// The next review answers it, or a later one.
+    pub(super) fn reply(&mut self, reply: Reply) {
+        self.replies.push(reply);
+    }
+
     pub fn awaits_ticket(&self, branch_id: BranchId) -> bool {
         self.waiters
             .iter()
@@ -104,11 +110,7 @@ impl Readers {
     /// Whether a command waits for something that takes looking for. A seat is announced, and on a
     /// channel may take hours. So may a message.
     pub fn is_waiting(&self) -> bool {
-        !self.deciders.is_empty()
-            || self
-                .waiters
-                .iter()
-                .any(|waiter| !matches!(waiter.until, Until::Seated | Until::Said(_)))
+        self.waiters.iter().any(|waiter| !matches!(waiter.until, Until::Seated | Until::Said(_)))
     }
 
     /// The command or screen that waits for this, unless it has gone.
@@ -192,10 +194,11 @@ impl Readers {
             finishes
         });
         for waiter in finished {
+            // A leave that the members have not recorded lives only in the call's record.
+            let reply = || Reply::new(Awaited::Decisions(branch_id), Vec::new(), &waiter.sink);
             match waiter.until {
-                Until::Counted(..) | Until::LetIn(..) | Until::Ended => {
-                    self.deciders.push((branch_id, waiter))
-                }
+                Until::Counted(..) | Until::LetIn(..) => self.replies.push(reply()),
+                Until::Ended => self.replies.push(reply().then(Then::Kept)),
                 _ => self.answered.push(waiter.sink),
             }
         }
@@ -213,11 +216,6 @@ impl Readers {
         self.tell(branch_id, Report::Ended { how, why, call: branch_id.to_string(), call_name });
         let hung_up = Reason::NotPossible.because("this peer has hung up");
         self.fail(|waiter| waiter.call == branch_id.call_id(), failure.unwrap_or(&hung_up));
-    }
-
-    /// Each `leave` whose call has ended, and each answer that is counted. They have yet to hear whether that is saved.
-    pub fn deciders(&mut self) -> &mut Vec<(BranchId, Waiter)> {
-        &mut self.deciders
     }
 
     /// Each `regroup` that waits for the disk, and until when.

@@ -32,6 +32,7 @@ mod request;
 mod review;
 mod rings;
 mod safety;
+mod saving;
 mod serving;
 mod speakers;
 mod standby;
@@ -81,6 +82,7 @@ pub struct Session {
     listen: String,
     calls: Calls,
     audience: Readers,
+    disk: saving::DiskWatch,
     pub whereabouts: network::NetworkWatch,
     audio: Audio,
     /// Only with synthetic audio.
@@ -168,6 +170,7 @@ impl Session {
             listen: String::new(),
             calls: Calls::default(),
             audience: Readers::default(),
+            disk: Default::default(),
             whereabouts: Default::default(),
             audio,
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
@@ -261,7 +264,6 @@ impl Session {
     /// Whether there is a reason to go on besides the calls.
     fn stays(&self, cx: &Context) -> bool {
         self.stays_up
-            || self.notes.is_flushing
             || self.plan.is_waiting()
             || self.rings.is_awaited()
             || (cx.peer.current_ring().is_some() && !self.is_stopping)
@@ -296,15 +298,15 @@ impl App for Session {
     }
 
     fn handle_notes_saved(&mut self, _cx: &mut Context, result: &std::io::Result<()>) {
-        result.as_ref().err().inspect(|cause| self.handle_notes_refused(cause));
+        self.handle_written(result);
+    }
+
+    fn handle_orders_saved(&mut self, _cx: &mut Context, result: &std::io::Result<()>) {
+        self.handle_written(result);
     }
 
     fn handle_kept(&mut self, _cx: &mut Context, result: &std::io::Result<()>) {
-        let report = Report::Unsaved { cause: result.as_ref().err().map(ToString::to_string) };
-        self.notes.is_more_unsaved = result.is_err();
-        if !self.notes.is_unsaved {
-            self.tell_once_begun(report);
-        }
+        self.handle_behind(result);
     }
 
     fn poll_timeout(&self) -> Option<Time> {

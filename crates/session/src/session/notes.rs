@@ -19,7 +19,7 @@ use muster_voice::Tone;
 
 pub use self::orders::NoteRequest;
 use self::people::People;
-use self::replies::NoteWaiter;
+use self::replies::TextWaiter;
 use super::Session;
 
 /// How often an alert sounds; and how often while an urgent voice is heard, which it would mask.
@@ -32,29 +32,19 @@ const REMIND_EVERY: Duration = Duration::from_secs(15);
 /// An urgent press and its alert come together, and share one siren.
 const ONE_SIREN: Duration = Duration::from_secs(1);
 
-/// How often an exit looks whether the notes are written.
-const FLUSH_LOOK: Duration = Duration::from_millis(10);
-
 /// What the session keeps beside the peer's board.
 #[derive(Default)]
 pub struct Notes {
     pub(super) people: BTreeMap<CallId, People>,
     /// What came before there was anybody to tell.
     early: Vec<(CallId, NoteNews)>,
-    waiters: Vec<NoteWaiter>,
+    waiters: Vec<TextWaiter>,
     /// When this life began, if it has taken up any saved call.
     pub(super) resumed_at: Option<Time>,
     /// The alerts of urgent presses that may yet be heard, and until when.
     presses: Vec<(Time, std::sync::Arc<Note>)>,
     /// Those that were told of sooner, because of their cancels.
     told_presses: Vec<(Time, std::sync::Arc<Note>)>,
-    /// Why the disk last refused them.
-    refusal: String,
-    /// Whether the person has been told that the disk refuses the notes, or anything else.
-    pub(super) is_unsaved: bool,
-    pub(super) is_more_unsaved: bool,
-    /// The exit waits for what the disk has yet to take.
-    pub(super) is_flushing: bool,
     /// The hang-ups that wait for notes to leave, and when each was asked for.
     partings: BTreeMap<CallId, Time>,
     /// Whether the person has raised an alert in this run, or been in a call where theirs stood.
@@ -95,13 +85,8 @@ impl Session {
         self.retell_alerts(cx);
         self.review_alert(cx);
         self.review_rolls(cx);
-        self.review_disk(cx);
-        let is_ending = !self.stays_up && !self.calls.values().any(|call| call.is_shown());
-        self.notes.is_flushing = is_ending && cx.peer.board_mut().flush();
         let dues = [
             self.review_partings(cx),
-            self.notes.is_flushing.then(|| cx.now + FLUSH_LOOK),
-            self.release_texts(cx),
             self.tell_unheard_presses(cx),
             self.sound_alarms(cx),
             self.review_transmissions(cx, statuses),

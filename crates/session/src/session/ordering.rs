@@ -17,6 +17,8 @@ use crate::report::{OrderChange, OrderCountReport, OrderReport, OrderState, Repo
 
 /// How often a count is made afresh. That of a large organisation takes some milliseconds.
 const RECOUNT: Duration = Duration::from_millis(500);
+/// A count waits no longer for a disk that does not answer.
+const HUNG: Duration = Duration::from_secs(5);
 /// How soon a count that has changed is logged: at first, and once that wait has doubled often enough.
 const LOG_AFTER: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
 
@@ -36,6 +38,8 @@ struct KeptCount {
     report: Arc<OrderCountReport>,
     made_at: Time,
     is_stale: bool,
+    /// A later one, which is shown once the disk has the answers that it counts.
+    unsaved: Option<(u64, Arc<OrderCountReport>)>,
     /// When it is next logged if it has changed, and the wait after that.
     log_at: Option<Time>,
     log_after: Duration,
@@ -47,7 +51,7 @@ impl Session {
             return self.ordering.early.push(news);
         }
         let report = match &news {
-            OrderNews::Saved(is_saved) => return self.handle_orders_saved(cx, *is_saved),
+            OrderNews::Saved(_) => return self.next_review = Some(cx.now),
             OrderNews::Counted(order) => {
                 self.ordering.counts.entry(order.id()).and_modify(|it| it.is_stale = true);
                 return self.next_review = self.next_review.min(Some(cx.now + RECOUNT));
@@ -84,7 +88,10 @@ impl Session {
         let own = shelf.all().filter(|it| it.is_shown && it.order.sender() == me);
         let counts = own.filter_map(|held| self.review_count(cx, held)).min();
         let sounds = self.ordering.sounding.review(cx.now, shelf, self.sound.as_deref());
-        [counts, sounds, self.release_orders(cx)].into_iter().flatten().min()
+        if self.has_unsaved_counts() {
+            cx.peer.save_orders();
+        }
+        [counts, sounds].into_iter().flatten().min()
     }
 
     /// Other people are expected now. What is over keeps its count.
@@ -104,12 +111,21 @@ impl Session {
             report: count(cx, held),
             made_at: now,
             is_stale: false,
+            unsaved: None,
             log_at: Some(now + LOG_AFTER[0]),
             log_after: LOG_AFTER[0],
         });
         let is_last = !held.stands() || self.is_stopping;
-        if kept.is_stale && (is_last || now >= kept.made_at + RECOUNT) {
-            (kept.report, kept.made_at, kept.is_stale) = (count(cx, held), now, false);
+        if kept.is_stale && kept.unsaved.is_none() && (is_last || now >= kept.made_at + RECOUNT) {
+            (kept.made_at, kept.is_stale) = (now, false);
+            kept.unsaved = Some((cx.peer.orders().edition(), count(cx, held)));
+        }
+        // A disk that fails cannot hold that up, and its person is told of it.
+        let is_due = |it: &mut (u64, _)| {
+            cx.peer.orders().has_saved(it.0).is_some() || now >= kept.made_at + HUNG
+        };
+        if let Some((_, report)) = kept.unsaved.take_if(is_due) {
+            kept.report = report;
             kept.log_at.get_or_insert(now + kept.log_after);
             let (id, totals) = (id.to_string(), kept.report.totals.clone());
             self.audience.announce(Report::OrderCount { id, totals });
@@ -119,7 +135,14 @@ impl Session {
             kept.log_after = (kept.log_after * 2).min(LOG_AFTER[1]);
             self.log.iter_mut().for_each(|log| log.handle_order_count(&held.order, &kept.report));
         }
-        kept.log_at.into_iter().chain(kept.is_stale.then(|| kept.made_at + RECOUNT)).min()
+        let wait =
+            if kept.unsaved.is_some() { Some(HUNG) } else { kept.is_stale.then_some(RECOUNT) };
+        kept.log_at.into_iter().chain(wait.map(|it| kept.made_at + it)).min()
+    }
+
+    /// Whether a count waits for the disk, before it is shown and logged.
+    pub(super) fn has_unsaved_counts(&self) -> bool {
+        self.ordering.counts.values().any(|it| it.unsaved.is_some())
     }
 
     /// The orders that are for the person or from them, oldest first. Counts are half a second old at most.

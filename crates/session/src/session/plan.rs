@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_node::{
-    Act, BranchId, Context, DeviceId, Offered, Out, PlanEdit, PlanNews, Refusal, Time,
+    Act, Awaited, BranchId, Context, DeviceId, Offered, Out, PlanEdit, PlanNews, Refusal, Time,
 };
 
 use super::call::CallStage;
-use super::serving::unsaved;
+use super::saving::{Reply, Then};
 use super::{Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::org::plan::{Change, PlanReport, Signed, Voided};
@@ -99,7 +99,7 @@ impl Session {
             !cx.peer.is_signing() && (is_handed || cx.now >= it.until || self.is_stopping)
         };
         for command in Vec::from_iter(self.plan.commands.extract_if(.., is_over)) {
-            let PlanCommand { signed, mut moved, is_enrolment, mut sink, .. } = command;
+            let PlanCommand { signed, mut moved, is_enrolment, sink, .. } = command;
             moved.retain(|device, _| !told.contains(device));
             let signed =
                 Signed { told: told.len(), not_yet: moved.into_values().collect(), ..signed };
@@ -109,10 +109,8 @@ impl Session {
                 Some(Offered::Unconfirmed) => Some(Reason::Unreachable.because(UNCONFIRMED)),
                 Some(Offered::Shown) | None => None,
             };
-            cx.once_stored(move |result| {
-                let failure = failure.or_else(|| result.as_ref().err().map(unsaved));
-                sink.send(failure.map_or(Report::Plan(PlanReport::Signed(signed)), Report::Error));
-            });
+            let report = failure.map_or(Report::Plan(PlanReport::Signed(signed)), Report::Error);
+            self.audience.reply(Reply::new(Awaited::Lists, vec![report], &sink).then(Then::Stored));
         }
         self.plan.is_waiting().then(|| cx.now + LOOK)
     }

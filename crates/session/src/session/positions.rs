@@ -13,7 +13,7 @@ use muster_node::{
 use serde::{Deserialize, Serialize};
 
 use super::notes::time_of;
-use super::serving::fail_unless_kept;
+use super::saving::Reply;
 use super::{Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::ports::{
@@ -194,7 +194,7 @@ impl Session {
             self.audience.announce(Report::Sharing(self.standby.positions.report(cx.now)));
         }
         sink.send(Report::Sharing(self.standby.positions.report(cx.now)));
-        fail_unless_kept(cx, sink);
+        self.audience.reply(Reply::once_kept(&sink));
         Ok(())
     }
 

@@ -100,6 +100,7 @@ impl ControlRequest {
             Self::Sync
                 | Self::Listen(..)
                 | Self::Orders(_)
+                | Self::Board
                 | Self::StopWatching
                 | Self::Plan(_)
                 | Self::Order { order: CallRequest::Leave, .. }

@@ -4,17 +4,14 @@ use std::time::Duration;
 
 use muster_node::{CallStatus, Context, Refusal};
 
-use super::audience::Until;
 use super::call::{CallStage, HANG_UP, ShownCall};
 use super::orders::ticket;
-use super::serving::{fail_unless_kept, unsaved};
-use super::{Audio, Farewell, SECOND, Session};
+use super::{Audio, SECOND, Session};
 use crate::org::Disowned;
 use crate::report::{HowEnded, Report};
 
 /// How often deadlines are looked at while there are any.
 const BRISK: Duration = Duration::from_millis(50);
-const REFUSED: &str = "its disk refuses the call's record";
 
 impl Session {
     /// Acts on every deadline, and ends the session if nothing is left to stay for.
@@ -26,7 +23,6 @@ impl Session {
         self.review_regroups(cx);
         // The peer may still be hanging up in another branch of a call that the person is in.
         let mut statuses = cx.peer.status(cx.now);
-        let is_unwritable = statuses.iter().any(|it| !it.writable);
         statuses.retain(|status| self.calls.get(&status.branch_id).is_some());
         for status in &statuses {
             self.review_call(cx, status);
@@ -54,34 +50,17 @@ impl Session {
                 self.audience.announce(Report::Log { trouble: state.err() });
             }
         }
-        for (branch_id, mut waiter) in std::mem::take(self.audience.deciders()) {
-            // A leave that the members have not recorded lives only in the call's record.
-            match cx.peer.has_saved_decisions(branch_id) {
-                None => self.audience.deciders().push((branch_id, waiter)),
-                Some(false) => _ = waiter.sink.send(Report::Error(unsaved(REFUSED))),
-                Some(true) if waiter.until == Until::Ended => fail_unless_kept(cx, waiter.sink),
-                Some(true) => {}
-            }
-        }
         let done = self
             .calls
             .values()
             .all(|call| matches!(call.stage, CallStage::Spare | CallStage::Over));
         let done = done && !self.stays(cx);
-        // A hang-up that nobody has recorded may be waiting for its turn to be saved.
-        if done && self.audience.deciders().is_empty() && !cx.peer.is_saving() {
-            // A saved call that the person has not asked for stays saved.
-            if self.failure.is_none() {
-                self.failure = is_unwritable.then(|| unsaved(REFUSED));
-            }
-            let _audience = std::mem::take(&mut self.audience);
-            let (failure, finished) = (self.failure.take(), self.finished.clone());
-            // A record that could not be deleted would bring its call back.
-            cx.once_stored(move |result| {
-                let failure = failure.or_else(|| result.as_ref().err().map(unsaved));
-                _ = finished.send(Farewell { failure, _audience });
-            });
-            return cx.stop();
+        let saves = self.review_replies(cx);
+        let answers = [self.release_texts(cx), self.release_orders(cx)];
+        // A saved call that the person has not asked for stays saved.
+        let stops = done.then(|| self.stop_once_saved(cx));
+        if stops == Some(None) {
+            return;
         }
         self.audience.release(cx.now);
         let pending = |call: &ShownCall| {
@@ -89,12 +68,17 @@ impl Session {
                 || matches!(call.stage, CallStage::Joining(_)) && call.channel.is_none()
                 || matches!(call.stage, CallStage::Leaving(_))
         };
-        let brisk = done
-            || self.calls.values().any(pending)
+        let brisk = self.calls.values().any(pending)
             || self.audience.is_waiting()
             || cx.peer.current_ring().is_some();
         let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };
-        self.next_review = dues.into_iter().flatten().chain([next, self.next_second]).min();
+        self.next_review = dues
+            .into_iter()
+            .chain(answers)
+            .chain([saves, stops.flatten()])
+            .flatten()
+            .chain([next, self.next_second])
+            .min();
     }
 
     fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {

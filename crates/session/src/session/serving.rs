@@ -5,6 +5,7 @@ use muster_node::{BranchId, CallStatus, Context, Name, Opening, Phase, Refusal, 
 use super::audience::{Until, Waiter};
 use super::call::{CallStage, ShownBranch, ShownCall};
 use super::orders::PATIENCE;
+use super::saving::Reply;
 use super::talking::ONE_CALL;
 use super::{CallRequest, ControlRequest, Dial, Session, Subscriber};
 use crate::failure::{Failure, Reason};
@@ -81,10 +82,16 @@ impl Session {
                 return self.serve_note(cx, call, request, sink);
             }
             ControlRequest::Orders(request) => return self.serve_order(cx, request, sink),
-            ControlRequest::Board => ControlReply::Now(Report::Board(self.board(cx)?)),
+            ControlRequest::Board => match self.board(cx)? {
+                board if board.is_new => {
+                    self.once_orders_saved(cx, vec![Report::Board(board)], &sink);
+                    return Ok(());
+                }
+                board => ControlReply::Now(Report::Board(board)),
+            },
             ControlRequest::StopWatching => {
                 cx.peer.set_watching(false)?;
-                self.once_orders_saved(true, vec![Report::StoppedWatching], &sink);
+                self.once_orders_saved(cx, vec![Report::StoppedWatching], &sink);
                 return Ok(());
             }
             ControlRequest::Mute => {
@@ -95,7 +102,7 @@ impl Session {
             ControlRequest::Listen(channel, change) => {
                 sink.send(self.set_level(cx, channel, change)?);
                 if change != Default::default() {
-                    fail_unless_kept(cx, sink);
+                    self.audience.reply(Reply::once_kept(&sink));
                 }
                 return Ok(());
             }
@@ -108,7 +115,7 @@ impl Session {
             }
             ControlRequest::Plan(edit) => return self.change_plan(cx, &edit, sink),
             ControlRequest::Sync => {
-                fail_unless_kept(cx, sink);
+                self.audience.reply(Reply::once_kept(&sink));
                 return Ok(());
             }
             ControlRequest::Page | ControlRequest::History => return Ok(()),
@@ -256,19 +263,4 @@ impl Session {
             self.choose(cx, branch_id);
         }
     }
-}
-
-/// Keeps a command from finishing before what it asked for is durable.
-pub(super) fn fail_unless_kept(cx: &mut Context, mut sink: Subscriber) {
-    cx.once_kept(move |result| {
-        if let Err(error) = result {
-            sink.send(Report::Error(unsaved(error)));
-        }
-    });
-}
-
-pub(super) fn unsaved(cause: impl std::fmt::Display) -> Failure {
-    Reason::BadHome.because(format!(
-        "the running peer has done that, but cannot save it yet, and a restart would undo it: {cause}"
-    ))
 }

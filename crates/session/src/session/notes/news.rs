@@ -52,7 +52,7 @@ impl Session {
             NoteNews::Came(note) | NoteNews::Recalled(note) => (note, Change::Came),
             NoteNews::Answered(note, device, name) => (note, Change::Answered(*device, name)),
             NoteNews::Over(note) => (note, Change::Over),
-            NoteNews::Saved(id, saved) => return self.handle_note_saved(cx, *id, *saved),
+            NoteNews::Saved(..) => return self.next_review = Some(cx.now),
             NoteNews::Counted(id, ..) => return self.handle_count(cx, branch_id, *id),
             NoteNews::Listed(..) | NoteNews::Offered(..) | NoteNews::Sealed(..) => return,
         };

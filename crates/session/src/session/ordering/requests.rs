@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{ending, event};
 use crate::failure::{Failure, Reason};
 use crate::report::{OrderChange, Report};
+use crate::session::saving::{Reply, Then};
 use crate::session::{Session, Subscriber};
 
 /// How long `order` waits for the first answers.
@@ -40,12 +41,11 @@ pub struct NewOrder {
     pub source: Option<String>,
 }
 
+/// An `order` that is saved, and waits for the first answers.
 pub(super) struct OrderWaiter {
+    id: OrderId,
+    until: Time,
     sink: Subscriber,
-    /// What it is told once the disk has that.
-    reports: Option<Vec<Report>>,
-    /// The order whose count it is then told, and when.
-    count: Option<(OrderId, Time)>,
 }
 
 impl Session {
@@ -83,9 +83,13 @@ impl Session {
         let ends = old.as_ref().map(|it| it.id());
         let order = cx.peer.write_order(Draft { to, ends, stamp: self.stamp(), ..draft })?;
         let given = order.text.is_some().then(|| event(OrderChange::Given, &order, None));
-        let count = given.is_some().then(|| (order.id(), cx.now + ANSWERS));
-        let reports = Some(old.map(|old| ending(&old, &order)).into_iter().chain(given).collect());
-        self.ordering.waiters.push(OrderWaiter { sink, reports, count });
+        let then = if given.is_some() {
+            Then::Answers(order.id(), cx.now + ANSWERS)
+        } else {
+            Then::Nothing
+        };
+        let reports = old.map(|old| ending(&old, &order)).into_iter().chain(given).collect();
+        self.audience.reply(Reply::new(cx.peer.save_orders(), reports, &sink).then(then));
         Ok(())
     }
 
@@ -102,7 +106,8 @@ impl Session {
             shelf.all().find(|it| it.is_waiting() && has_id(it, id)).map(|it| it.order.clone());
         let Some(order) = first else { return false };
         shelf.acknowledge(order.id());
-        self.once_orders_saved(true, vec![event(OrderChange::Acknowledged, &order, None)], sink)
+        self.once_orders_saved(cx, vec![event(OrderChange::Acknowledged, &order, None)], sink);
+        true
     }
 
     /// Puts away the order with this id, or all that are over or disowned. False if there is none.
@@ -117,50 +122,34 @@ impl Session {
         };
         let due = Vec::from_iter(cx.peer.orders().all().filter(is_due).map(|it| it.order.id()));
         let cleared = due.into_iter().filter(|id| cx.peer.orders_mut().clear(*id)).count();
-        self.once_orders_saved(cleared > 0, Vec::new(), sink)
+        if cleared > 0 {
+            self.once_orders_saved(cx, Vec::new(), sink);
+        }
+        cleared > 0
     }
 
     pub(in crate::session) fn once_orders_saved(
         &mut self,
-        is_due: bool,
+        cx: &mut Context,
         reports: Vec<Report>,
         sink: &Subscriber,
-    ) -> bool {
-        let waiter = || OrderWaiter { sink: sink.clone(), reports: Some(reports), count: None };
-        self.ordering.waiters.extend(is_due.then(waiter));
-        is_due
+    ) {
+        self.audience.reply(Reply::new(cx.peer.save_orders(), reports, sink));
     }
 
-    pub(super) fn handle_orders_saved(&mut self, cx: &Context, is_saved: bool) {
-        let problem =
-            "the running peer has sent that, but cannot save it yet, and a restart would undo it";
-        // The write may be from before the command.
-        let is_known = !is_saved || cx.peer.orders().is_saved();
-        for waiter in self.ordering.waiters.iter_mut().filter(|_| is_known) {
-            let Some(reports) = waiter.reports.take() else { continue };
-            let failure = || vec![Report::Error(Reason::BadHome.because(problem))];
-            for report in if is_saved { reports } else { failure() } {
-                waiter.sink.send(report);
-            }
-            waiter.count.take_if(|_| !is_saved);
-        }
-        self.next_review = Some(cx.now);
+    pub(in crate::session) fn await_answers(&mut self, id: OrderId, until: Time, sink: Subscriber) {
+        self.ordering.waiters.push(OrderWaiter { id, until, sink });
     }
 
     /// Lets go of the commands that have had their answers. Gives when the next is due.
-    pub(super) fn release_orders(&mut self, cx: &Context) -> Option<Time> {
-        let is_done =
-            |it: &mut OrderWaiter| it.reports.is_none() && it.count.is_none_or(|it| it.1 <= cx.now);
-        for mut waiter in Vec::from_iter(self.ordering.waiters.extract_if(.., is_done)) {
-            if let Some((id, kept)) =
-                waiter.count.and_then(|it| self.ordering.counts.get_key_value(&it.0))
-            {
-                let totals = kept.report.totals.clone();
-                waiter.sink.send(Report::OrderCount { id: id.to_string(), totals });
+    pub(in crate::session) fn release_orders(&mut self, cx: &Context) -> Option<Time> {
+        for mut waiter in self.ordering.waiters.extract_if(.., |it| it.until <= cx.now) {
+            if let Some(kept) = self.ordering.counts.get(&waiter.id) {
+                let (id, totals) = (waiter.id.to_string(), kept.report.totals.clone());
+                waiter.sink.send(Report::OrderCount { id, totals });
             }
         }
-        let saved = self.ordering.waiters.iter().filter(|it| it.reports.is_none());
-        saved.filter_map(|it| Some(it.count?.1)).min()
+        self.ordering.waiters.iter().map(|it| it.until).min()
     }
 }
 
@@ -215,15 +204,5 @@ fn pick<'a>(cx: &'a Context, names: &[String]) -> Result<&'a HeldOrder, Failure>
 impl From<OrderError> for Failure {
     fn from(error: OrderError) -> Self {
         Reason::NotPossible.because(error)
-    }
-}
-
-impl Drop for OrderWaiter {
-    /// A command that is let go in silence takes that for success.
-    fn drop(&mut self) {
-        if self.reports.is_some() {
-            let problem = "the peer has stopped before its disk took that";
-            self.sink.send(Report::Error(Reason::BadHome.because(problem)));
-        }
     }
 }
