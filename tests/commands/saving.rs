@@ -52,14 +52,14 @@ fn no_kind_of_command_succeeds_on_a_disk_that_refuses_what_it_did() {
         &["order", "Evacuate"],
         &["text", "Hello"],
         &["alert"],
-        &["assign", "B1", "SAR"],
+        &["assign", "SAR", "B1"],
     ];
     for command in commands {
         let [ann, _] = team();
         let disk = BadDisk::at(&ann.home.join("calls"));
         let mut anns = Process::spawn(disk.under(ann.peer(&["up"])));
-        anns.next("ready");
-        ann.ask(&["join", "MED"]);
+        anns.next("started");
+        ann.ask(&["join", "MED", "--open"]);
         disk.begin(Fault::Full);
         let message = ann.run(command).fails(23, "bad_home");
         assert!(message.contains("No space left"), "{command:?}: {message}");
