@@ -7,6 +7,8 @@ Area: organisation. Status: decided.
 A tester (a model) ran a flood on 0.7.0 as its communications leader. A new division needed the office's key, and five secret cards carried to five devices.
 Forty walk-ins could only be guests. Only the office could revoke a lost tablet.
 
+Rules 4 and 6, and who holds what, have [since](what-a-period-did.md) [changed](changes-get-there.md).
+
 The manual is [docs/deputies.md](../docs/guide/deputies.md), which also has the limits.
 
 ## The design

@@ -151,7 +151,7 @@ pub fn working_card(home: &Path) -> Result<Option<Card>, Failure> {
 fn save(home: &Path, file: &Path) -> Result<PlanReport, Failure> {
     let (_, plan, _) = saved(home)?;
     files::create(file, plan.text() + "\n")?;
-    Ok(PlanReport::Saved { deeds: plan.range(..).count(), file: file.display().to_string() })
+    Ok(PlanReport::Saved { deeds: plan.deeds().count(), file: file.display().to_string() })
 }
 
 fn saved(home: &Path) -> Result<(Card, Plan, Notices), Failure> {

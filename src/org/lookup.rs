@@ -18,8 +18,9 @@ impl Office {
     /// The card that `who` means. It never guesses, since a revocation cannot be undone.
     pub(super) fn find(&self, who: &str) -> Result<Entry, Failure> {
         if Path::new(who).is_file() {
-            let card: Card =
-                files::read(Path::new(who), Reason::BadCard)?.parse().map_err(device::bad_card)?;
+            let card: Card = files::read_paper(Path::new(who), Reason::BadCard)?
+                .parse()
+                .map_err(device::bad_card)?;
             let ours = card.organisation() == self.register.authority().id();
             return ours
                 .then(|| Entry::clone(card.credential()))

@@ -18,7 +18,8 @@ pub fn take(
     out: &Path,
 ) -> Result<PlanReport, Failure> {
     let register = &office.register;
-    let plan = Plan::find_in(&files::read(plan, Reason::BadNotice)?, register.authority().id());
+    let plan =
+        Plan::find_in(&files::read_paper(plan, Reason::BadNotice)?, register.authority().id());
     let plan = plan.map_err(|why| Reason::BadNotice.because(why))?;
     let current = plan.read(register.notices()).period();
     let period = period.map_or(current, |it| it - 1);

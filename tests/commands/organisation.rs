@@ -3,6 +3,7 @@
 mod deputies;
 mod mishaps;
 mod paperwork;
+mod periods;
 mod plans;
 mod rights;
 

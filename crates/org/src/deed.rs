@@ -31,24 +31,24 @@ pub enum Act {
     Move {
         /// Whose.
         subject: Subject,
-        /// Each binds until an [`Assignment`] names this deed.
+        /// Each binds until an [`Assignment`] lifts it, or the move ends with its period.
         off: Vec<Channel>,
         /// Where it goes.
         on: Option<Assignment>,
         /// A bit for each of those channels that is on the subject's card, by the deputy's roster. Only counts go by that.
         carded: u16,
-        /// The period in which it was signed. Only the office's roster goes by that.
+        /// The period in which it was signed.
         during: Period,
         /// Tells it from an earlier move that said the same.
         occasion: [u8; 8],
     },
     /// The device is lost.
     Revocation(Subject),
-    /// Ends the assignments of this period, and of earlier ones.
+    /// Ends the moves of this period, and of earlier ones.
     Closing {
         /// The period that is over.
         period: Period,
-        /// But for those to these channels.
+        /// But the people of these channels stay as they are.
         keeps: Vec<Channel>,
     },
     /// Shows everybody that the signer is a deputy, whom no other can revoke.
@@ -159,6 +159,17 @@ impl Act {
         }
     }
 
+    /// Which device it moves.
+    pub fn moved(&self) -> Option<&DeviceId> {
+        if let Self::Move { subject, .. } = self { Some(&subject.device) } else { None }
+    }
+
+    /// All the channels that it names.
+    pub fn channels(&self) -> impl Iterator<Item = &Channel> {
+        let named = if let Self::Closing { keeps, .. } = self { keeps } else { self.off() };
+        named.iter().chain(self.assignment().map(|(_, on)| &on.channel))
+    }
+
     /// The channels that it takes its subject off.
     pub fn off(&self) -> &[Channel] {
         if let Self::Move { off, .. } = self { off } else { &[] }
@@ -167,8 +178,10 @@ impl Act {
     /// The channels that it names, and that its deputy took to be on the subject's card.
     pub(crate) fn carded(&self) -> impl Iterator<Item = &Channel> {
         let bits = if let Self::Move { carded, .. } = self { *carded } else { 0 };
-        let named = self.off().iter().chain(self.assignment().map(|(_, on)| &on.channel));
-        named.zip(0..u16::BITS).filter(move |(_, at)| bits >> at & 1 == 1).map(|(it, _)| it)
+        self.channels()
+            .zip(0..u16::BITS)
+            .filter(move |(_, at)| bits >> at & 1 == 1)
+            .map(|(it, _)| it)
     }
 
     fn print(&self) -> [u8; 16] {

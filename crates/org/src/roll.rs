@@ -36,7 +36,7 @@ impl Roll {
         let mut teams = BTreeMap::from_iter(office.into_iter().flatten().map(crew));
         let mut revoked = BTreeSet::from_iter(plan.notices.iter().map(|it| it.device));
         let mut moved = BTreeMap::<_, BTreeSet<Channel>>::new();
-        for deed in plan.deeds() {
+        for deed in plan.live() {
             match &deed.act {
                 Act::Move { subject, .. }
                     if !plan.notices.revokes(&subject.device) && !plan.is_void(deed) =>

@@ -81,7 +81,7 @@ fn place(person: usize, on: &[&str], off: &[&str]) -> PlanEdit {
 }
 
 fn merged(plans: &[&Plan]) -> Plan {
-    plans.iter().flat_map(|plan| plan.range(..)).map(|(_, deed)| deed.clone()).collect()
+    plans.iter().flat_map(|plan| plan.deeds()).cloned().collect()
 }
 
 #[test]
@@ -130,7 +130,6 @@ fn a_withdrawal_wins_over_all_that_had_not_seen_it_and_only_over_that() {
     let (mut it, [mut here, mut there]) = (Relief::new(1, 3), <[Plan; 2]>::default());
     it.sign(0, &mut here, place(5, &["DIV C"], &["A"]));
     it.sign(0, &mut here, place(5, &[], &["DIV C"]));
-    it.sign(1, &mut there, PlanEdit::Close(vec![]));
     it.sign(1, &mut there, place(5, &["DIV C", "A", "B"], &[]));
     let mut both = merged(&[&here, &there]);
     assert_eq!(it.on(&both, 5), "B");
@@ -246,14 +245,27 @@ fn no_deputy_revokes_another() {
 #[test]
 fn a_deputy_s_allowance_runs_out_and_more_pushes_nothing_out() {
     let (mut it, mut plan) = (Relief::new(1, 3), Plan::default());
-    (0..Allowance::Closings.limit())
-        .for_each(|_| drop(it.sign(0, &mut plan, PlanEdit::Close(vec![]))));
-    let refusal = it.try_sign(0, &mut plan, PlanEdit::Close(vec![]));
-    assert_eq!(refusal, Err(DeskError::Spent(Allowance::Closings, 0)));
-    let (desk, before) = (Desk::new(&it.cards[0], plan.read(&it.notices)).unwrap(), plan.clone());
-    let more = desk.sign(Act::Closing { period: 0, keeps: channels(&["A"]) });
-    assert!(!plan.insert(more) && plan == before);
-    it.sign(1, &mut plan, PlanEdit::Close(vec![]));
+    let none = Plan::default();
+    let desk = Desk::new(&it.cards[0], none.read(&it.notices)).unwrap();
+    let again = |n| desk.sign(Act::Closing { period: 0, keeps: channels(&[&format!("C{n}")]) });
+    let limit = Allowance::Closings(0).limit();
+    (0..limit).for_each(|n| assert!(plan.insert(again(n))));
+    let before = plan.clone();
+    assert!(!plan.insert(again(limit)) && plan == before);
+
+    let (mut deed, limit) =
+        (it.sign(0, &mut plan, place(4, &["B"], &[])).remove(0), Allowance::Moves(1).limit());
+    for n in 1..limit as u64 {
+        let Act::Move { occasion, .. } = &mut deed.act else { unreachable!() };
+        *occasion = n.to_be_bytes();
+        assert!(plan.insert(deed.clone()));
+    }
+    let refusal = it.try_sign(0, &mut plan, place(5, &["B"], &[]));
+    assert_eq!(refusal, Err(DeskError::Spent(Allowance::Moves(1), 0)));
+    it.sign(1, &mut plan, place(5, &["B"], &[]));
+    // What is over takes no room, and no closing is refused.
+    (0..600).for_each(|_| drop(it.sign(0, &mut plan, PlanEdit::Close(vec![]))));
+    it.sign(0, &mut plan, place(5, &["B"], &[]));
 }
 
 #[test]

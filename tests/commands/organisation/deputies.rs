@@ -9,11 +9,14 @@ use serde_json::json;
 use super::{Office, each};
 use crate::support::{Device, Process, eventually};
 
-const ROSTER: &str = "name,callsign,channels,rights,Phone\nDee,D1,MED-1,deputy,1\nAnn,A1,MED-1,,2\n\
+pub const ROSTER: &str = "name,callsign,channels,rights,Phone\nDee,D1,MED-1,deputy,1\nAnn,A1,MED-1,,2\n\
                       Bo,B1,MED-1,,3\nCy,C1,MED-1,,4\nEd,E1,,deputy,5\n";
 
 /// The deputy and these, in the call of MED-1.
-fn gather<const N: usize>(office: &Office, callsigns: [&'static str; N]) -> [(Device, Process); N] {
+pub fn gather<const N: usize>(
+    office: &Office,
+    callsigns: [&'static str; N],
+) -> [(Device, Process); N] {
     let mut via = None;
     let mut all = callsigns.map(|callsign| {
         let device = office.member(callsign);
@@ -27,15 +30,15 @@ fn gather<const N: usize>(office: &Office, callsigns: [&'static str; N]) -> [(De
     all
 }
 
-fn wait(mut holds: impl FnMut() -> bool) {
+pub fn wait(mut holds: impl FnMut() -> bool) {
     eventually(|| holds().then_some(()));
 }
 
-fn channels(device: &Device) -> Vec<String> {
+pub fn channels(device: &Device) -> Vec<String> {
     each(&device.ask(&["status"])["channels"], "channel")
 }
 
-fn is_with(process: &mut Process, call: &str, names: &[&str]) {
+pub fn is_with(process: &mut Process, call: &str, names: &[&str]) {
     process.until("view", |view| {
         let members = view["members"].as_array().unwrap();
         view["call_name"] == call

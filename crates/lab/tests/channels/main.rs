@@ -13,11 +13,13 @@ mod left_out;
 mod meetings;
 mod opening;
 mod outcasts;
+mod periods;
 mod scenarios;
 #[path = "../seeds/mod.rs"]
 mod seeds;
 mod shut_out;
 mod slow_links;
+mod spreading;
 mod sweep;
 mod told;
 

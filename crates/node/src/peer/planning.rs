@@ -3,30 +3,27 @@
 //! `journal/deputies.md` tells the story.
 
 mod exchange;
+mod partners;
 mod walk_ins;
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use muster_base::{Time, ms, wire};
-use muster_org::{Act, Deed, Desk, DeskError, Plan, PlanEdit, Reading, Roll, Scope};
+use muster_org::{Act, Deed, Desk, DeskError, Plan, PlanEdit, Reading, Roll};
 
-use self::exchange::{Exchange, Terms};
+use self::exchange::Exchange;
 pub use self::walk_ins::{Offered, WalkIns};
 use super::{Action, Branch, Kept, Peer};
 use crate::{Channel, Contact, DeviceId, OrgId, Way};
 
 /// The kind of optional message that plans travel in.
 pub(super) const PLAN: u16 = 2;
-/// How often a device with deeds looks for new partners.
-const REVIEW_EVERY: Duration = ms(250);
+/// The calls and the person are told this often of moves that concern neither.
+const TELL_EVERY: Duration = ms(250);
 /// So many deeds are signed in this time, which leaves the thread to the audio.
 const SIGNING: (usize, Duration) = (64, ms(20));
-/// The least time between two writes of what others have given, since each write reads the whole list.
-const SAVE_EVERY: Duration = ms(1_000);
-/// In a call of up to so many card holders, each tells all the others.
-const FEW: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Planning {
@@ -37,10 +34,10 @@ pub(super) struct Planning {
     unsigned: VecDeque<Act>,
     signs_at: Time,
     unsaved: Vec<Deed>,
-    saves_at: Time,
     /// The deeds that the calls and the person have yet to be told of. `Some` if anything has changed.
     untold: Option<Vec<Deed>>,
-    reviews_at: Time,
+    tells_at: Time,
+    reviews: partners::Reviews,
     /// See [`Peer::roll`].
     roll: OnceCell<Roll>,
 }
@@ -59,9 +56,9 @@ pub struct PlanNews {
 impl Planning {
     pub fn poll_timeout(&self) -> Option<Time> {
         let own = [
-            (!self.plan.is_empty()).then_some(self.reviews_at),
+            self.is_in_use().then(|| self.reviews.due_at()),
+            self.untold.as_ref().map(|_| self.tells_at),
             self.unsigned.front().map(|_| self.signs_at),
-            self.unsaved.first().map(|_| self.saves_at),
         ];
         own.into_iter().flatten().chain(self.exchange.poll_timeout()).min()
     }
@@ -75,15 +72,37 @@ impl Planning {
         self.roll.take();
         if !self.plan.is_empty() {
             self.untold.get_or_insert_default();
+            self.tells_at = Time::default();
         }
     }
 
-    fn add(&mut self, deed: Deed, from: Option<Contact>) {
-        if self.plan.insert(deed.clone()) {
-            self.exchange.note(deed.id(), from);
-            self.unsaved.push(deed.clone());
-            self.untold.get_or_insert_default().push(deed);
+    /// Whether this device has a deed, or a partner has spoken of any.
+    fn is_in_use(&self) -> bool {
+        !self.plan.is_empty() || self.exchange.partners() > 0
+    }
+
+    fn add(&mut self, now: Time, deed: Deed, from: Option<Contact>) {
+        let (id, moved) = (deed.id(), deed.act.moved());
+        let reach = |plan: &Plan| {
+            moved.map_or((0, 0), |it| (plan.live_moves(it).count(), plan.concerned_with(it).len()))
+        };
+        let (live, channels) = reach(&self.plan);
+        if !self.plan.insert(deed.clone()) {
+            return;
         }
+        self.exchange.note(now, &self.plan, id, from);
+        let after = reach(&self.plan);
+        if after.0 > live + 1 || after.1 > channels {
+            let others = moved.into_iter().flat_map(|it| self.plan.live_moves(it));
+            let others = others.filter(|it| it.0 != id);
+            others.for_each(|(id, _)| self.exchange.note_again(&self.plan, id));
+        }
+        if moved.is_none_or(|it| self.plan.concerns(it, self.exchange.own())) {
+            self.tells_at = now;
+        }
+        self.reviews.has_news = true;
+        self.unsaved.push(deed.clone());
+        self.untold.get_or_insert_default().push(deed);
     }
 }
 
@@ -135,10 +154,10 @@ impl Peer {
         !self.planning.unsigned.is_empty() || self.walk_ins.is_offering()
     }
 
-    /// The devices in direct touch that have said that they have all the deeds which this one holds for them.
+    /// The devices in direct touch that have said that they have all the deeds which this one holds for them,
+    /// and those further off that are known to have their moves of the last few seconds.
     pub fn have_the_plan(&self) -> BTreeSet<DeviceId> {
-        let served = self.planning.exchange.served().filter(|_| self.planning.untold.is_none());
-        served.map(|it| it.device).collect()
+        self.planning.exchange.served().collect()
     }
 
     /// Takes back what [`Action::Keep`] saved, after the notices and before any call.
@@ -158,10 +177,7 @@ impl Peer {
         bytes: &[u8],
     ) -> Option<()> {
         let (word, organisation) = (wire::decode(bytes)?, self.card()?.organisation());
-        if !self.planning.exchange.knows(&from) {
-            let terms = self.terms(&from, false)?;
-            self.planning.exchange.set_partner(now, &self.planning.plan, from, terms);
-        }
+        self.meet_partner(now, from);
         let planning = &mut self.planning;
         let arrival = planning.exchange.handle(now, &planning.plan, from, word);
         if arrival.is_relied_on && matches!(from.way, Way::Client(_)) && !planning.keeps_all {
@@ -172,7 +188,7 @@ impl Peer {
         let is_heedless = self.who.probe.is_heedless;
         for deed in arrival.deeds.into_iter().filter(|it| !is_heedless || is_a_grant(it)) {
             if self.planning.plan.get(&deed.id()).is_none() && deed.is_from(organisation) {
-                self.planning.add(deed, Some(from));
+                self.planning.add(now, deed, Some(from));
             }
         }
         Some(())
@@ -182,26 +198,30 @@ impl Peer {
     pub(super) fn pursue_plan(&mut self, now: Time) -> bool {
         self.beckon(now);
         self.pursue_walk_ins(now);
-        if self.planning.plan.is_empty() && self.planning.exchange.is_idle() {
+        if !self.planning.is_in_use() {
             return false;
         }
         if !self.planning.unsigned.is_empty() && now >= self.planning.signs_at {
             self.sign_some(now);
         }
-        let mut is_stirred = self.planning.untold.is_some();
+        let mut is_stirred = self.planning.untold.is_some() && now >= self.planning.tells_at;
         if is_stirred {
             let stand = self.desk().ok().and_then(|desk| desk.stand());
-            stand.into_iter().for_each(|deed| self.planning.add(deed, None));
+            stand.into_iter().for_each(|deed| self.planning.add(now, deed, None));
+        }
+        // A stop waits for the disk. So whatever anybody is told of next outlasts one.
+        self.save_deeds();
+        if is_stirred {
             let (gained, lost) = self.share_plan();
             let deeds = self.planning.untold.take().unwrap_or_default();
             self.actions.push_back(Action::Plan(Box::new(PlanNews { deeds, gained, lost })));
-            self.planning.exchange.hurry(now);
+            self.planning.tells_at = now + TELL_EVERY;
         }
-        if now >= self.planning.saves_at {
-            self.save_deeds(now);
-        }
-        if is_stirred || now >= self.planning.reviews_at {
+        let is_due = now >= self.planning.reviews.due_at();
+        if is_due {
             self.review_partners(now);
+        }
+        if is_stirred || is_due {
             let is_out = |it: &&Branch| {
                 it.is_shown() && it.membership.wants_in() && it.membership.is_off_the_plan()
             };
@@ -223,19 +243,19 @@ impl Peer {
         let acts = Vec::from_iter(self.planning.unsigned.drain(..some));
         let deeds =
             self.desk().map(|desk| Vec::from_iter(acts.into_iter().map(|it| desk.sign(it))));
-        deeds.into_iter().flatten().for_each(|deed| self.planning.add(deed, None));
+        deeds.into_iter().flatten().for_each(|deed| self.planning.add(now, deed, None));
         self.planning.signs_at = now + SIGNING.1;
         if self.planning.unsigned.is_empty() {
-            self.save_deeds(now);
+            self.planning.tells_at = now;
         }
+        self.save_deeds();
     }
 
-    fn save_deeds(&mut self, now: Time) {
+    fn save_deeds(&mut self) {
         let ours = self.card().map(|card| card.organisation());
         if let Some(of) = ours.filter(|_| !self.planning.unsaved.is_empty()) {
             let kept = self.planning.unsaved.drain(..).map(|deed| Kept::Deed(of, deed.into()));
             self.actions.push_back(Action::Keep(kept.collect()));
-            self.planning.saves_at = now + SAVE_EVERY;
         }
     }
 
@@ -253,51 +273,5 @@ impl Peer {
         self.introducing.iter_mut().for_each(|it| it.set_card(&card));
         (self.who.card, self.planning.roll) = (Some(card), OnceCell::new());
         change
-    }
-
-    /// Whoever counts the teams must know of every move.
-    fn keeps_all_deeds(&self) -> bool {
-        let is_in_charge = |card: &crate::Card| card.is_deputy() || card.teams().is_some();
-        self.planning.keeps_all || self.card().is_some_and(is_in_charge)
-    }
-
-    fn review_partners(&mut self, now: Time) {
-        let sessions = self.introducing.iter().flat_map(|it| it.contacts(now, &self.notices));
-        let mut all = BTreeMap::from_iter(sessions.map(|it| (it, true)));
-        for call in self.calls.branches() {
-            let (me, keeps_all) = (self.device(), self.keeps_all_deeds());
-            let (excluded, others): (Vec<_>, Vec<_>) =
-                call.card_holders(me).partition(|it| call.membership.excludes(&it.device));
-            // Those 1, 2, 4... places on, of all who are in touch, reach everybody in a few steps.
-            let in_touch = BTreeSet::from_iter(call.membership.in_reach(now).map(|(it, _)| it));
-            let mut ring = Vec::from_iter(others.iter().filter(|it| in_touch.contains(&it.device)));
-            ring.sort_by_key(|it| (it.device < me, it.device));
-            let tells_all = keeps_all || ring.len() < FEW;
-            all.extend(others.iter().map(|it| (*it, false)));
-            let ring = ring.into_iter().zip(1usize..);
-            all.extend(ring.map(|(it, place)| (*it, tells_all || place.is_power_of_two())));
-            all.extend(excluded.into_iter().map(|it| (it, true)));
-        }
-        let all = all.into_iter().filter_map(|(it, stirs)| Some((it, self.terms(&it, stirs)?)));
-        let all = all.collect();
-        self.planning.exchange.set_partners(now, &self.planning.plan, all);
-        self.planning.reviews_at = now + REVIEW_EVERY;
-    }
-
-    fn terms(&self, partner: &Contact, is_stirred: bool) -> Option<Terms> {
-        let (card, me) = (self.card()?, self.device());
-        let wanted = match partner.way {
-            // A member need hold no more than this, so the two sums can agree.
-            Way::Seat(branch_id, _) => Scope::Of(
-                me,
-                Vec::from_iter(self.calls.branch(branch_id)?.membership.channel().cloned()),
-            ),
-            _ if self.keeps_all_deeds() => Scope::All,
-            _ => Scope::Of(me, card.channels().to_vec()),
-        };
-        let limit =
-            if self.disowns(partner) { Scope::Of(partner.device, Vec::new()) } else { Scope::All };
-        let is_relied_on = self.introducing.as_ref().is_some_and(|it| it.relies_on(partner));
-        Some(Terms { wanted, limit, is_stirred, is_relied_on })
     }
 }

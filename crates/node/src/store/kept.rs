@@ -15,14 +15,14 @@ pub(crate) const NOTICES: MirroredList<Notice> = MirroredList {
     version: 3,
     first_format: lines,
     count: <[_]>::len,
-    condense: |_| None,
+    condense: None,
 };
 pub(crate) const BARS: MirroredList<Bar> = MirroredList {
     files: ["bars.copy", "bars"],
     version: 3,
     first_format: |_| None,
     count: Bar::count,
-    condense: Bar::condense,
+    condense: Some(Bar::condense),
 };
 
 /// Each is encoded by itself, so that a write need not decode them all, and one of a later kind can be skipped.
@@ -31,7 +31,7 @@ pub(crate) const DEEDS: MirroredList<(OrgId, ByteBuf)> = MirroredList {
     version: 1,
     first_format: |_| None,
     count: <[_]>::len,
-    condense: |_| None,
+    condense: None,
 };
 
 /// The deeds in that list.

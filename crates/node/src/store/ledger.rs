@@ -14,6 +14,9 @@ use super::format::{self, Tail, Unreadable};
 use super::{Disk, StoreError};
 use crate::{BranchId, Digest};
 
+/// A shorter list is read before each write, which mends any damage at once. A longer one is read once in a run.
+const LONG: usize = 4_096;
+
 /// A list of `T` in two files.
 pub(crate) struct MirroredList<T> {
     /// The spare comes first, and is written first. So the other never has today's format alone.
@@ -25,8 +28,10 @@ pub(crate) struct MirroredList<T> {
     /// How many have ever been added. Of two copies, that with more is the later.
     pub count: fn(&[T]) -> usize,
     /// A much shorter list that says the same and has the same count, if there is one.
-    pub condense: fn(&[T]) -> Option<Vec<T>>,
+    pub condense: Option<Condense<T>>,
 }
+
+type Condense<T> = fn(&[T]) -> Option<Vec<T>>;
 
 /// What has yet to be done to a list.
 pub(super) struct Backlog<T> {
@@ -34,6 +39,8 @@ pub(super) struct Backlog<T> {
     pub new: Vec<T>,
     /// Whether both files are known to be alike, and durable.
     settled: bool,
+    /// Where their next appends go, if the list is [`LONG`] and nothing has failed since it was read.
+    tails: Option<[Tail; 2]>,
 }
 
 /// For each file that is known to hold the whole list durably, where its next append goes.
@@ -48,7 +55,7 @@ enum Found {
 
 impl<T> Default for Backlog<T> {
     fn default() -> Self {
-        Self { new: Vec::new(), settled: false }
+        Self { new: Vec::new(), settled: false, tails: None }
     }
 }
 
@@ -68,15 +75,21 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
             return Ok(());
         }
         backlog.settled = false;
+        if let Some(tails) = backlog.tails.take() {
+            backlog.tails = Some(self.write(disk, &[], tails.map(Some), &mut backlog.new)?);
+            backlog.settled = true;
+            return Ok(());
+        }
         let (held, tails) = self.read(|name| disk.read(name)).map_err(io::Error::other)?;
-        let shorter = (self.condense)(&[&held[..], &backlog.new].concat());
+        let shorter = self.condense.and_then(|it| it(&[&held[..], &backlog.new].concat()));
         if !(held.is_empty() && backlog.new.is_empty()) {
-            self.write(disk, &held, tails, &mut backlog.new)?;
+            let tails = self.write(disk, &held, tails, &mut backlog.new)?;
+            backlog.tails = (held.len() >= LONG && self.condense.is_none()).then_some(tails);
         }
         backlog.settled = true;
         if let Some(all) = shorter {
             // Whichever form a failure or a crash leaves in each file, it says the same.
-            let _ = self.files.iter().try_for_each(|file| self.rewrite(disk, file, &all));
+            let _ = self.files.iter().try_for_each(|file| self.rewrite(disk, file, &all).map(drop));
         }
         Ok(())
     }
@@ -85,7 +98,7 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
     pub fn reserve(&self, disk: &mut impl Disk) -> io::Result<()> {
         match self.read(|name| disk.read(name)).map_err(io::Error::other)? {
             (_, [Some(_), Some(_)]) => Ok(()),
-            (held, tails) => self.write(disk, &held, tails, &mut Vec::new()),
+            (held, tails) => self.write(disk, &held, tails, &mut Vec::new()).map(drop),
         }
     }
 
@@ -96,10 +109,10 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
         held: &[T],
         [spare, main]: Tails,
         new: &mut Vec<T>,
-    ) -> io::Result<()> {
+    ) -> io::Result<[Tail; 2]> {
         let mut write = |file, tail| match tail {
-            Some(_) if new.is_empty() => Ok(()),
-            Some(tail) => super::append(disk, file, tail, &wire::encode(new)).map(drop),
+            Some(tail) if new.is_empty() => Ok(tail),
+            Some(tail) => super::append(disk, file, tail, &wire::encode(new)),
             None => self.rewrite(disk, file, &[held, new].concat()),
         };
         let spare = match write(self.files[0], spare) {
@@ -111,11 +124,14 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
             new.clear();
         }
         // A killed process may have left the files' names unsynced.
-        spare.and(main).and(disk.sync_folder())
+        let synced = disk.sync_folder();
+        let tails = [spare?, main?];
+        synced.map(|()| tails)
     }
 
-    fn rewrite(&self, disk: &mut impl Disk, file: &str, all: &[T]) -> io::Result<()> {
-        disk.replace(file, &format::create(self.id(), self.version, &wire::encode(all)).0)
+    fn rewrite(&self, disk: &mut impl Disk, file: &str, all: &[T]) -> io::Result<Tail> {
+        let (bytes, tail) = format::create(self.id(), self.version, &wire::encode(all));
+        disk.replace(file, &bytes).map(|()| tail)
     }
 
     fn read(

@@ -10,7 +10,7 @@ use super::{Allowance, Issuer, Out, Reading};
 use crate::kit::Kit;
 use crate::{
     Act, Assignment, Card, CardOffer, Channel, Credential, Deed, Entry, Listed, MAX_CHANNELS,
-    Period, Subject, WalkInCode,
+    Subject, WalkInCode,
 };
 
 /// With so many channels to leave and so many moves to lift, any move fits a deed.
@@ -36,7 +36,7 @@ pub enum PlanEdit {
     Place(Vec<Placing>),
     /// Shuts a lost device out.
     Revoke(String),
-    /// Ends the period's assignments, and puts people back on the channels of their cards. Those on these
+    /// Ends the period's moves, so that people are back on the channels of their cards. Those on these
     /// channels stay as they are.
     Close(Vec<Channel>),
     /// Vouches for somebody with no card, until the period is closed.
@@ -90,8 +90,8 @@ pub enum DeskError {
     Faults(Vec<String>),
     /// It would be past an allowance, of which so many are left.
     #[error(
-        "one deputy's card can sign {} {}, and this one has {} left. Ask another deputy, or the office for a new card",
-        .0.limit(), format!("{:?}", .0).to_lowercase(), .1
+        "one deputy can sign {} such changes in a period, and this one has {} left. Close the period, or ask another deputy",
+        .0.limit(), .1
     )]
     Spent(Allowance, usize),
 }
@@ -133,7 +133,7 @@ impl<'a> Desk<'a> {
                 Listed { device, name, callsign, channels, is_deputy: false, wrapping_key };
             (!is_gone && !on_roster.contains(&device)).then_some(listed)
         };
-        let mut all = Vec::from_iter(self.reading.deeds().filter_map(listed));
+        let mut all = Vec::from_iter(self.reading.lasting().filter_map(listed));
         all.sort_by_key(|it| it.device);
         all.dedup_by_key(|it| it.device);
         all
@@ -155,10 +155,9 @@ impl<'a> Desk<'a> {
         })
     }
 
-    /// The office's channels, and those to which anybody has been assigned.
-    pub fn channels(&self) -> BTreeSet<&'a Channel> {
-        let assigned = self.reading.plan.range(..).filter_map(|(_, deed)| deed.act.assignment());
-        self.kit.office_secrets.keys().chain(assigned.map(|(_, on)| &on.channel)).collect()
+    /// Whether it is one of the office's channels, or anybody has been assigned to it.
+    pub fn knows(&self, channel: &Channel) -> bool {
+        self.kit.office_secrets.contains_key(channel) || self.reading.has_assigned_to(channel)
     }
 
     /// What is to be signed for `edit`. Nothing is, for what is so already.
@@ -167,10 +166,10 @@ impl<'a> Desk<'a> {
             PlanEdit::Place(placings) => self.place(placings, random),
             PlanEdit::Revoke(who) => self.revoke(who).map_err(|fault| vec![fault]),
             PlanEdit::Enrol(newcomer) => self.enrol(newcomer, random).map_err(|fault| vec![fault]),
-            PlanEdit::Close(keeps) => self.close(keeps, random),
+            PlanEdit::Close(keeps) => self.close(keeps),
         };
         let acts = acts.map_err(DeskError::Faults)?;
-        for allowance in [Allowance::Moves, Allowance::Revocations, Allowance::Closings] {
+        for allowance in BTreeSet::from_iter(acts.iter().map(Allowance::of)) {
             let signed = self.reading.plan.count(self.kit.commission.deputy, allowance);
             let left = allowance.limit() - signed;
             if acts.iter().filter(|act| Allowance::of(act) == allowance).count() > left {
@@ -191,11 +190,11 @@ impl<'a> Desk<'a> {
     }
 
     fn place(&self, placings: &[Placing], random: &mut Random) -> Result<Vec<Act>, Vec<String>> {
-        let (index, known) = (Index::of(self.people()), self.channels());
+        let index = Index::of(self.people());
         let mut faults = BTreeSet::new();
         let mut wishes = BTreeMap::<DeviceId, (&Listed, Placing)>::new();
         for Placing { who, on, off, only } in placings {
-            let unknown = off.iter().filter(|it| !known.contains(it));
+            let unknown = off.iter().filter(|it| !self.knows(it));
             faults.extend(unknown.map(|it| format!("no channel is called {it}")));
             match index.find(who) {
                 Ok(person) => {
@@ -232,16 +231,17 @@ impl<'a> Desk<'a> {
             return Err(format!("would be on more than {MAX_CHANNELS} channels"));
         }
         // The card in their hands may be older than our roster, so it is no reason to sign nothing.
-        let on = on.iter().filter(|it| !reading.assigns(device, it));
-        off.retain(|it| !reading.is_off(device, it));
-        Ok(self.pack(who, on, (&Vec::from_iter(off), reading.period()), random))
+        let is_so = on.iter().all(|it| reading.assigns(device, it))
+            && off.iter().all(|it| reading.is_off(device, it));
+        // Else all of it is signed. A half that rested on another deputy's word could become void by itself.
+        Ok(if is_so { Vec::new() } else { self.pack(who, on.iter(), &Vec::from_iter(off), random) })
     }
 
     fn pack<'b>(
         &self,
         who: &Listed,
         on: impl Iterator<Item = &'b Channel>,
-        (off, during): (&[Channel], Period),
+        off: &[Channel],
         random: &mut Random,
     ) -> Vec<Act> {
         let mut on = on.flat_map(|channel| self.assignments(who, channel));
@@ -252,7 +252,8 @@ impl<'a> Desk<'a> {
                 let off = off.unwrap_or_default().to_vec();
                 let named = off.iter().chain(on.as_ref().map(|it| &it.channel)).zip(0..);
                 let carded = named.map(|(it, at)| u16::from(who.channels.contains(it)) << at).sum();
-                let (subject, occasion) = (subject(who), random.bytes());
+                let (subject, during, occasion) =
+                    (subject(who), self.reading.period(), random.bytes());
                 Some(Act::Move { subject, off, on, carded, during, occasion })
             }
         };
@@ -261,7 +262,15 @@ impl<'a> Desk<'a> {
 
     /// One, unless there are very many moves to lift.
     fn assignments(&self, who: &Listed, channel: &Channel) -> Vec<Assignment> {
-        let binding = Vec::from_iter(self.reading.withdrawals(&who.device, channel));
+        let theirs = || self.reading.plan.live_moves(&who.device);
+        // It names those that another deputy has lifted too, since that one may be revoked.
+        let ours = theirs().filter(|(_, deed)| deed.by.deputy == self.kit.commission.deputy);
+        let ours = ours.filter_map(|(_, deed)| deed.act.assignment());
+        let lifted = ours.filter(|(_, on)| on.channel == *channel).flat_map(|(_, on)| &on.despite);
+        let lifted = BTreeSet::from_iter(lifted);
+        let binds = |act: &Act| matches!(act, Act::Move { off, during, .. } if *during == self.reading.period() && off.contains(channel));
+        let binding = theirs().filter(|(id, deed)| binds(&deed.act) && !lifted.contains(id));
+        let binding = Vec::from_iter(binding.map(|(id, _)| id));
         let assignment = |despite: &[_]| Assignment {
             channel: channel.clone(),
             period: self.reading.period(),
@@ -318,37 +327,16 @@ impl<'a> Desk<'a> {
         Ok(Vec::from_iter(is_new.then(|| Act::Revocation(subject(person)))))
     }
 
-    fn close(&self, keeps: &[Channel], random: &mut Random) -> Result<Vec<Act>, Vec<String>> {
-        let (reading, known) = (self.reading, self.channels());
-        let unknown = keeps.iter().filter(|it| !known.contains(it));
+    fn close(&self, keeps: &[Channel]) -> Result<Vec<Act>, Vec<String>> {
+        let unknown = keeps.iter().filter(|it| !self.knows(it));
         let mut faults = Vec::from_iter(unknown.map(|it| format!("no channel is called {it}")));
         if keeps.iter().map(|it| it.name().as_str().len() + 1).sum::<usize>() > KEPT_BYTES {
             faults.push(format!(
                 "the channels to keep have over {KEPT_BYTES} bytes of names: keep fewer, and assign the rest again"
             ));
         }
-        let mut acts = vec![Act::Closing { period: reading.period(), keeps: keeps.to_vec() }];
-        for person in self.people().filter(|it| self.out(it).is_none()) {
-            let assigned = reading.channels_of(&person.device, &[]);
-            let kept = Vec::from_iter(
-                assigned.into_iter().map(|it| it.0).filter(|it| keeps.contains(it)).cloned(),
-            );
-            let next = reading.period().saturating_add(1);
-            if self
-                .walk_ins
-                .get()
-                .is_some_and(|all| all.iter().any(|it| it.device == person.device))
-            {
-                // Their cards end whatever is kept.
-                acts.extend(self.pack(person, [].iter(), (&kept, next), random));
-            } else if kept.is_empty() {
-                // These only lift: the closing has ended them.
-                let is_off = |it: &&Channel| reading.is_off(&person.device, it);
-                let back = person.channels.iter().filter(|it| !keeps.contains(it)).filter(is_off);
-                acts.extend(self.pack(person, back, (&[], next), random));
-            }
-        }
-        if faults.is_empty() { Ok(acts) } else { Err(faults) }
+        let closing = Act::Closing { period: self.reading.period(), keeps: keeps.to_vec() };
+        if faults.is_empty() { Ok(vec![closing]) } else { Err(faults) }
     }
 }
 

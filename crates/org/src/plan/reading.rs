@@ -1,11 +1,10 @@
 //! What follows from a plan. It remembers nothing.
 
-use std::collections::BTreeSet;
-
 use muster_base::DeviceId;
 
-use super::{Allowance, Issuer, Plan, Topic, alias};
-use crate::{Act, Channel, Deed, DeedId, MAX_CHANNELS, Notices, Period};
+use super::place::Place;
+use super::{Allowance, Issuer, Plan, alias};
+use crate::{Act, Channel, Deed, MAX_CHANNELS, Notices, Period, Subject};
 
 /// A plan, and the office's notices.
 #[derive(Clone, Copy)]
@@ -30,7 +29,7 @@ impl<'a> Reading<'a> {
 
     /// The current period.
     pub fn period(self) -> Period {
-        self.plan.0.period
+        self.plan.period()
     }
 
     /// The plan as it is now.
@@ -38,9 +37,49 @@ impl<'a> Reading<'a> {
         self.plan.clone()
     }
 
-    /// Every deed, void or not.
+    /// Every deed of every period, void or not. [`Self::live`] is far shorter.
     pub fn deeds(self) -> impl Iterator<Item = &'a Deed> {
-        self.plan.range(..).map(|(_, deed)| deed)
+        self.plan.deeds()
+    }
+
+    /// All but the moves that are over.
+    pub fn live(self) -> impl Iterator<Item = &'a Deed> {
+        self.plan.live()
+    }
+
+    /// Those that are no moves.
+    pub fn lasting(self) -> impl Iterator<Item = &'a Deed> {
+        self.plan.0.lasting.all.values().map(|deed| &**deed)
+    }
+
+    /// Those whose moves may still count. Everybody else is where their card says, unless they are out.
+    pub fn moved(self) -> impl Iterator<Item = &'a Subject> {
+        self.plan.0.moves.people.values().filter_map(|it| it.live().last()?.deed.act.subject())
+    }
+
+    /// Whether any move of `device`, in whatever period, is such.
+    pub fn has_moved(self, device: &DeviceId, is_such: impl Fn(&Act) -> bool) -> bool {
+        self.plan
+            .0
+            .moves
+            .people
+            .get(device)
+            .is_some_and(|it| it.all.iter().any(|it| is_such(&it.deed.act)))
+    }
+
+    /// Whether `deputy` has signed any move or enrolment in `period`.
+    pub fn has_moved_anybody(self, deputy: &DeviceId, period: Period) -> bool {
+        self.plan.count(*deputy, Allowance::Moves(period)) > 0
+    }
+
+    /// Whether any move has ever put somebody on `channel`.
+    pub fn has_assigned_to(self, channel: &Channel) -> bool {
+        self.plan.0.moves.periods.values().any(|it| it.channels.contains(channel))
+    }
+
+    /// Whether the office has revoked any deputy that has signed something.
+    pub fn has_void_deeds(self) -> bool {
+        self.plan.0.signed.keys().any(|(deputy, _)| self.notices.revokes(deputy))
     }
 
     /// Whether the office has revoked whoever signed `deed`.
@@ -67,7 +106,11 @@ impl<'a> Reading<'a> {
         grounds: Option<Grounds>,
     ) -> Option<DeviceId> {
         let out = self.out_in_the_field(device, issuer).map(|it| alias(device, it));
-        let withdrawal = || Some(alias(device, self.withdrawals(device, channel?).next()?));
+        let withdrawal = || {
+            let off = self.place(device).off.remove(channel?)?;
+            let binds = grounds.map_or(!off.has_ended, |it| it.period <= off.period);
+            binds.then(|| alias(device, off.deeds[0]))
+        };
         let ended = || grounds.filter(|it| self.has_ended(*it, channel)).map(|it| it.period);
         out.or_else(withdrawal).or_else(|| Some(alias(device, ended()?)))
     }
@@ -78,23 +121,16 @@ impl<'a> Reading<'a> {
         device: &DeviceId,
         own: &'a [Channel],
     ) -> Vec<(&'a Channel, Option<&'a Deed>)> {
-        let mut assigned = Vec::from_iter(self.valid(device).filter_map(|(_, deed)| {
-            let (_, on) = deed.act.assignment()?;
-            let grounds = Grounds { is_void: false, period: on.period };
-            let counts = !(own.contains(&on.channel) || self.has_ended(grounds, Some(&on.channel)));
-            counts.then_some((on, deed))
-        }));
-        // Of several for one channel, that which lasts longest.
-        assigned.sort_by_key(|(on, _)| (&on.channel, std::cmp::Reverse(on.period)));
-        assigned.dedup_by_key(|(on, _)| &on.channel);
-        let assigned = assigned.into_iter().map(|(on, deed)| (&on.channel, Some(deed)));
-        let all = own.iter().map(|channel| (channel, None)).chain(assigned);
         // Only the office writes channels on a card.
         let issuer = if own.is_empty() { Issuer::Unknown } else { Issuer::Office };
-        let mut all = Vec::from_iter(
-            all.filter(|(it, _)| self.excludes((device, issuer), Some(it), None).is_none())
-                .take(MAX_CHANNELS),
-        );
+        if self.out_in_the_field(device, issuer).is_some() {
+            return Vec::new();
+        }
+        let place = self.place(device);
+        let carded = own.iter().filter(|it| place.withdrawals(it).is_empty()).map(|it| (it, None));
+        let assigned = place.on.iter().filter(|(it, _)| !own.contains(it));
+        let assigned = assigned.map(|(channel, deed)| (*channel, Some(*deed)));
+        let mut all = Vec::from_iter(carded.chain(assigned).take(MAX_CHANNELS));
         all.sort_by_key(|(channel, _)| *channel);
         all
     }
@@ -112,36 +148,30 @@ impl<'a> Reading<'a> {
 
     /// Whether a move keeps `device` off `channel`.
     pub fn is_off(self, device: &DeviceId, channel: &Channel) -> bool {
-        self.withdrawals(device, channel).next().is_some()
+        !self.place(device).withdrawals(channel).is_empty()
     }
 
-    /// Those moves.
-    pub(super) fn withdrawals(
-        self,
-        device: &DeviceId,
-        channel: &Channel,
-    ) -> impl Iterator<Item = DeedId> {
-        let assignments = self.valid(device).filter_map(|(_, deed)| deed.act.assignment());
-        let lifts = assignments.filter(|(_, on)| on.channel == *channel);
-        let lifted = BTreeSet::from_iter(lifts.flat_map(|(_, on)| &on.despite));
-        let off = self.valid(device).filter(move |(_, deed)| deed.act.off().contains(channel));
-        off.map(|(id, _)| id).filter(move |id| !lifted.contains(id))
+    pub(super) fn place(self, device: &DeviceId) -> Place<'a> {
+        let moves = self.plan.0.moves.of(device).iter().filter(|it| !self.is_void(&it.deed));
+        let moves = Vec::from_iter(moves);
+        let closings = moves.first().into_iter().flat_map(|it| self.closings_from(it.period));
+        Place::after(&moves, closings)
     }
 
-    /// A void closing ends grants too, or yesterday's people would be back. But only as the end of a period that
-    /// has begun, so that its signer has not ended all that are to come.
+    /// Whether what was given on these `grounds` has ended. With no `channel`, nothing is kept.
     pub(super) fn has_ended(self, grounds: Grounds, channel: Option<&Channel>) -> bool {
-        let ends = |(_, deed): (_, &Deed)| match &deed.act {
-            Act::Closing { period, keeps } => {
-                (*period < self.period() || !self.is_void(deed))
-                    && channel.is_none_or(|it| !keeps.contains(it))
-            }
-            _ => false,
-        };
-        grounds.is_void || self.plan.closings_from(grounds.period).any(ends)
+        let ends = |(_, keeps): (_, &[Channel])| channel.is_none_or(|it| !keeps.contains(it));
+        grounds.is_void || self.closings_from(grounds.period).any(ends)
     }
 
-    fn valid(self, device: &DeviceId) -> impl Iterator<Item = (DeedId, &'a Deed)> + use<'a> {
-        self.plan.about(Topic::Device(*device)).filter(move |(_, deed)| !self.is_void(deed))
+    /// Those that count, each with what it keeps. A void one does, or yesterday's people would be back. But only as
+    /// the end of a period that has begun, so that its signer has not ended all that are to come.
+    fn closings_from(self, first: Period) -> impl Iterator<Item = (Period, &'a [Channel])> {
+        self.plan.closings_from(first).filter_map(move |(_, deed)| match &deed.act {
+            Act::Closing { period, keeps } if *period < self.period() || !self.is_void(deed) => {
+                Some((*period, &keeps[..]))
+            }
+            _ => None,
+        })
     }
 }

@@ -24,6 +24,8 @@ pub enum PlanReport {
     Reassigned { on: Vec<Channel>, off: Vec<Channel> },
     /// This device has cancelled its alert, and cannot tell a call that the plan has taken it out of.
     Uncancelled { call_name: String },
+    /// Another deputy has closed a period in which this one had moved people, perhaps since.
+    Ended { period: u32 },
     /// The office has revoked a deputy.
     Voided(Voided),
     /// The reply to `plan`.
@@ -166,10 +168,11 @@ impl Offer {
 }
 
 impl Voided {
-    /// One for each revoked deputy that has signed anything.
+    /// One for each revoked deputy that has signed anything which would still count.
     pub fn all(plan: Reading) -> Vec<Self> {
         let mut all = BTreeMap::new();
-        for Deed { by, act, .. } in plan.deeds().filter(|deed| plan.is_void(deed)) {
+        let live = plan.has_void_deeds().then(|| plan.live()).into_iter().flatten();
+        for Deed { by, act, .. } in live.filter(|deed| plan.is_void(deed)) {
             let (deputy, (moved, revoked, closed)) = (by.callsign.to_string(), Default::default());
             let it = all.entry(by.deputy).or_insert(Self { deputy, moved, revoked, closed });
             match act {
@@ -189,7 +192,7 @@ impl Overview {
     pub fn of(plan: Reading) -> Self {
         let period = u32::from(plan.period()) + 1;
         let mut it = Self { period, voided: Voided::all(plan), ..Self::default() };
-        for Deed { by, act, .. } in plan.deeds().filter(|deed| !plan.is_void(deed)) {
+        for Deed { by, act, .. } in plan.live().filter(|deed| !plan.is_void(deed)) {
             let Some(who) = act.subject() else { continue };
             let callsign = who.callsign.to_string();
             if let Some(why) = plan.out(&who.device, Issuer::Unknown) {
@@ -337,6 +340,10 @@ impl fmt::Display for PlanReport {
             Self::Uncancelled { call_name } => write!(
                 f,
                 "{call_name} may not hear of the cancel, since you are off it. Have somebody there told, so that they clear your alert."
+            ),
+            Self::Ended { period } => write!(
+                f,
+                "The moves that this device signed in period {period} have ended with it, but for kept channels. Make again any that are to go on."
             ),
             Self::Voided(it) => it.fmt(f),
             Self::Overview(it) => it.fmt(f),

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_node::{
-    Act, Awaited, BranchId, Context, DeviceId, Offered, Out, PlanEdit, PlanNews, Refusal, Time,
+    Act, Awaited, BranchId, Channel, Context, Desk, DeviceId, Offered, Out, PlanEdit, PlanNews,
+    Refusal, Time,
 };
 
 use super::call::CallStage;
@@ -21,6 +22,7 @@ const LOOK: Duration = Duration::from_millis(50);
 const MAX_TOLD: usize = 4;
 const UNANSWERED: &str = "the walk-in's device did not answer, so nothing was signed. It must be on this network, and still show that code";
 const UNCONFIRMED: &str = "the walk-in is enrolled, but their device has not said that it has the card. If it shows none, try again";
+const OVERTAKEN: &str = "that period had been closed, so this change has ended with it, but for kept channels. Give the command again if it is meant for the new period";
 
 #[derive(Default)]
 pub struct PlanWatch {
@@ -36,6 +38,8 @@ struct PlanCommand {
     /// Callsigns, by device.
     moved: BTreeMap<DeviceId, String>,
     is_enrolment: bool,
+    /// The period with which it would end.
+    period: Option<u16>,
     until: Time,
     sink: Subscriber,
 }
@@ -54,18 +58,19 @@ impl Session {
         sink: Subscriber,
     ) -> Result<(), Failure> {
         let refused = |why| Reason::NotPossible.because(why);
-        let known =
-            BTreeSet::from_iter(cx.peer.desk().map_err(refused)?.channels().into_iter().cloned());
+        cx.peer.desk().map_err(refused)?;
         self.refuse_if_out(cx)?;
         let before = cx.peer.plan().to_plan();
         let acts = cx.peer.change_plan(cx.now, edit).map_err(refused)?;
-        let named = acts.iter().filter_map(|act| Some(act.assignment()?.1.channel.clone()));
-        let new = Vec::from_iter(&BTreeSet::from_iter(named) - &known);
+        let before = before.read(cx.peer.notices());
+        let desk = cx.peer.card().and_then(|card| Desk::new(card, before).ok());
+        let named = acts.iter().filter_map(|act| Some(&act.assignment()?.1.channel));
+        let new = BTreeSet::from_iter(named).into_iter();
+        let new = new.filter(|it| !desk.iter().any(|desk| desk.knows(it))).cloned().collect();
         let moves = acts.iter().filter(|act| matches!(act, Act::Move { .. }));
         let moved = moves.filter_map(Act::subject).filter(|it| it.device != self.device);
         let moved = moved.map(|it| (it.device, it.callsign.to_string())).collect();
         let by = cx.peer.card().map_or("", |card| card.credential().callsign.as_str());
-        let before = before.read(cx.peer.notices());
         let off = acts.iter().flat_map(|act| act.off().iter().map(move |channel| (act, channel)));
         let idle = off.filter(|(act, channel)| before.is_idle(act, channel));
         let idle =
@@ -77,6 +82,7 @@ impl Session {
             signed: Signed { were_not_on, ..Signed::new(by, &acts, new) },
             moved,
             is_enrolment,
+            period: acts.iter().any(|it| it.moved().is_some()).then(|| before.period()),
             until,
             sink,
         });
@@ -99,7 +105,7 @@ impl Session {
             !cx.peer.is_signing() && (is_handed || cx.now >= it.until || self.is_stopping)
         };
         for command in Vec::from_iter(self.plan.commands.extract_if(.., is_over)) {
-            let PlanCommand { signed, mut moved, is_enrolment, sink, .. } = command;
+            let PlanCommand { signed, mut moved, is_enrolment, period, sink, .. } = command;
             moved.retain(|device, _| !told.contains(device));
             let signed =
                 Signed { told: told.len(), not_yet: moved.into_values().collect(), ..signed };
@@ -107,6 +113,9 @@ impl Session {
                 _ if self.is_shut(cx) => self.refuse_if_out(cx).err(),
                 Some(Offered::Unanswered) => Some(Reason::Unreachable.because(UNANSWERED)),
                 Some(Offered::Unconfirmed) => Some(Reason::Unreachable.because(UNCONFIRMED)),
+                _ if period.is_some_and(|it| it < cx.peer.plan().period()) => {
+                    Some(Reason::NotPossible.because(OVERTAKEN))
+                }
                 Some(Offered::Shown) | None => None,
             };
             let report = failure.map_or(Report::Plan(PlanReport::Signed(signed)), Report::Error);
@@ -134,6 +143,12 @@ impl Session {
         let others = valid.filter(|it| it.by.deputy != self.device && concerns(&it.act));
         let mut news =
             Vec::from_iter(others.take(MAX_TOLD).map(|it| PlanReport::Changed(Change::of(it))));
+        let ended = deeds.iter().filter_map(|deed| match deed.act {
+            Act::Closing { period, .. } if deed.by.deputy != self.device => Some(period),
+            _ => None,
+        });
+        let ended = ended.filter(|period| plan.has_moved_anybody(&self.device, *period));
+        news.extend(ended.map(|it| PlanReport::Ended { period: u32::from(it) + 1 }));
         let voided = cx.peer.card().filter(|it| it.is_deputy()).map(|_| Voided::all(plan));
         let known = std::mem::replace(&mut self.plan.voided, voided.unwrap_or_default());
         let new = self.plan.voided.iter().filter(|it| !known.contains(it));
@@ -144,21 +159,57 @@ impl Session {
         }
         news.into_iter().for_each(|it| self.tell_once_begun(Report::Plan(it)));
 
+        let own = deeds.iter().filter(|deed| !plan.is_void(deed));
+        let own = own.filter_map(|deed| deed.act.assignment()).filter(|it| *it.0 == self.device);
+        let assigned = BTreeSet::from_iter(
+            own.filter(|it| it.1.period >= plan.period()).map(|it| &it.1.channel),
+        );
+        self.follow_plan(cx, &assigned, (&gained, &lost));
+    }
+
+    /// Goes to the channels that have just been `assigned` or `gained`, and gives up those that are `lost`.
+    fn follow_plan(
+        &mut self,
+        cx: &mut Context,
+        assigned: &BTreeSet<&Channel>,
+        (gained, lost): (&[Channel], &[Channel]),
+    ) {
+        let Some(card) = cx.peer.card().cloned() else { return };
+        let is_carded = |channel: &Channel| card.credential().channels.contains(channel);
         let left = Vec::from_iter(lost.iter().filter_map(|channel| Some(*self.on(channel)?.0)));
         let selected = self.sound.as_ref().and_then(|sound| sound.talk().selected());
         // An open microphone does not go along.
         left.iter().for_each(|id| self.mute(*id));
-        let is_attended = self.sound.as_ref().is_none_or(|sound| !sound.is_unattended());
-        let follows = self.stays_up || is_attended && !left.is_empty();
-        if follows && !(self.is_stopping || self.has_radio()) && self.next_review.is_some() {
-            // It fails only for a channel that has been lost again since.
-            gained.iter().for_each(|channel| _ = self.stand_by(cx, channel));
-            let next = gained.first().and_then(|channel| Some(*self.on(channel)?.0));
-            if let Some(id) =
-                next.filter(|_| is_attended && selected.is_some_and(|it| left.contains(&it)))
-            {
-                self.choose(cx, id);
+        // Whoever leaves a channel of their card has left it until they say otherwise. One that is not ends with its assignment.
+        lost.iter().filter(|it| !is_carded(it)).for_each(|it| self.stay_in(it));
+        if self.sound.as_ref().is_some_and(|sound| sound.is_unattended()) {
+            for channel in gained.iter().filter(|it| !is_carded(it)) {
+                self.stay_out(channel, false).into_iter().for_each(|it| self.tell_once_begun(it));
             }
+            return gained.iter().for_each(|it| self.ask_at_once(it));
+        } else if !self.stays_up && left.is_empty()
+            || self.is_stopping
+            || self.next_review.is_none()
+        {
+            return;
+        }
+        let is_next =
+            |it: &&Channel| assigned.contains(it) || gained.contains(it) && !self.has_left(it);
+        let mut next = Vec::from_iter(card.channels().iter().filter(is_next));
+        let has_another = self.calls.iter().any(|(id, call)| call.is_shown() && !left.contains(id));
+        let has_lapsed = lost.iter().any(|it| !cx.peer.plan().is_off(&self.device, it));
+        if next.is_empty() && has_lapsed && !(self.stays_up || has_another) {
+            next.extend(card.channels().iter().filter(|it| !self.has_left(it)));
+        }
+        for channel in &next {
+            if !self.is_on(channel) {
+                // It fails only for a channel that has been lost again since.
+                _ = self.stand_by(cx, channel);
+            }
+        }
+        let next = next.first().and_then(|channel| Some(*self.on(channel)?.0));
+        if let Some(id) = next.filter(|_| selected.is_some_and(|it| left.contains(&it))) {
+            self.choose(cx, id);
         }
     }
 
@@ -180,14 +231,10 @@ impl Session {
     pub(super) fn warn_of_cancel(&mut self, cx: &Context, branch_id: BranchId, sink: &Subscriber) {
         let title = cx.peer.board().title(branch_id.call_id()).map(|(_, title)| title.clone());
         let is_lost = |title: &String| {
-            let is_it = |it: &muster_node::Channel| it.name().as_str() == title;
-            let mut moves = cx.peer.plan().deeds().map(|deed| &deed.act);
-            let named = |act: &Act| {
-                act.subject().is_some_and(|it| it.device == self.device)
-                    && act.off().iter().chain(act.assignment().map(|it| &it.1.channel)).any(is_it)
-            };
+            let is_it = |it: &Channel| it.name().as_str() == title;
+            let is_named = cx.peer.plan().has_moved(&self.device, |act| act.channels().any(is_it));
             !cx.peer.card().iter().flat_map(|it| it.channels()).any(is_it)
-                && (moves.any(named) || self.is_shut(cx))
+                && (is_named || self.is_shut(cx))
         };
         if let Some(call_name) = title.filter(is_lost) {
             let report = Report::Plan(PlanReport::Uncancelled { call_name });

@@ -83,6 +83,10 @@ impl Session {
         })
     }
 
+    pub(super) fn has_left(&self, channel: &Channel) -> bool {
+        self.standby.left.contains_key(channel)
+    }
+
     /// Notes that the person has asked for `channel` again.
     pub(super) fn stay_in(&mut self, channel: &Channel) {
         self.standby.changed |= self.standby.left.remove(channel).is_some();

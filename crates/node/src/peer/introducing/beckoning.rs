@@ -70,6 +70,12 @@ impl Introducing {
         }
     }
 
+    /// The introducers that are still answering.
+    pub(in crate::peer) fn answering(&self) -> impl Iterator<Item = Contact> {
+        let working = self.clients.iter().filter(|it| it.is_working());
+        working.filter_map(|it| it.contact(&Default::default()))
+    }
+
     /// Whether `contact` is an introducer that a person has named, or a carrier on the LAN.
     pub(in crate::peer) fn relies_on(&self, contact: &Contact) -> bool {
         let mut chosen = self.clients.iter().filter(|it| it.reason.is_own_choice());

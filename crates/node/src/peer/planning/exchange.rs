@@ -1,28 +1,34 @@
 //! Bringing the plans of two devices into line, by messages that may be lost, repeated or late.
 //!
 //! Whoever has deeds *stirs* each partner until that says that it has had them. At first the partner compares
-//! sums of ids, span by span. After that a stir lists what is new. A device with no deeds sends nothing.
+//! sums of ids, span by span. After that a stir lists what is new. Until somebody has a deed, nothing is sent.
+
+mod news;
+mod pull;
+mod receipts;
+mod words;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use muster_base::{Bucket, Digest, Retry, Time, ms, wire};
-use muster_org::{Deed, DeedId, Plan, Scope};
-use serde::{Deserialize, Serialize};
+use muster_base::{Bucket, DeviceId, Retry, Time, ms, wire};
+use muster_org::{Act, Deed, DeedId, Plan, Scope};
 use serde_bytes::ByteBuf;
 
+use self::news::{Hearer, News};
+use self::pull::{Pull, Wants};
+use self::receipts::Receipts;
+use self::words::{FETCHED, LISTED, PlanAnswer, PlanQuestion, PlanSaying, sum};
+pub use self::words::{Keeps, PlanWord, Sources, start_of};
 use crate::{Contact, MAX_EXTRA, Way};
 
 /// The bytes that a device gives to all its partners: 100 kbit/s.
 type Budget = Bucket<6_000, 12_500>;
+/// A message that is answered within this time has met no long queue, and costs only this part of its bytes.
+/// So good links carry up to 3.2 Mbit/s.
+const PROMPT: (Duration, usize) = (ms(60), 32);
 /// What a message costs besides its own bytes.
 const OVERHEAD: usize = 80;
-/// The most ids in a list, and in a request for deeds.
-const LISTED: usize = 64;
-const FETCHED: usize = 6;
-/// A span is cut into so many parts, and that is done so many times at most.
-const PARTS: usize = 16;
-const DEEPEST: u8 = 8;
 /// The first and the longest wait for an answer.
 const PATIENCE: [Duration; 2] = [ms(500), ms(30_000)];
 /// After so many tries a request is given up, until the next stir.
@@ -30,72 +36,37 @@ const TRIES: u32 = 8;
 /// For this long a request for deeds keeps the next from leaving, which might be for the same.
 const FETCH_ALONE: Duration = ms(300);
 
-#[derive(Clone, Serialize, Deserialize)]
-pub enum PlanWord {
-    /// The sender has deeds up to this edition. With those that are new to the receiver, if it can tell.
-    Stir {
-        edition: u32,
-        news: Option<Vec<DeedId>>,
-        relies_on_you: bool,
-    },
-    /// The sender has had all that it wants of that edition.
-    Done(u32),
-    Ask(u32, PlanQuestion),
-    Answer(u32, PlanAnswer),
+/// What this device wants of all its partners, and says of itself.
+#[derive(Clone, PartialEq)]
+pub struct Stance {
+    pub own: Scope,
+    pub keeps: Keeps,
+    pub sources: Sources,
 }
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum PlanQuestion {
-    /// How the receiver's deeds differ from the sender's, which have this sum.
-    Compare(Scope, Span, Sum),
-    Fetch(Vec<DeedId>),
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum PlanAnswer {
-    /// All of the span, or none if the sums agree.
-    Ids(Vec<DeedId>),
-    /// The sum of each part that has any.
-    Parts(Vec<Option<Sum>>),
-    /// One for each of the first ids, or no bytes. Each is encoded by itself, so that one of an unknown kind can be skipped.
-    Deeds(Vec<ByteBuf>),
-}
-
-/// The ids whose first `depth` hex digits are those of `start`.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Span {
-    start: u32,
-    depth: u8,
-}
-
-type Sum = [u8; 12];
 
 /// What may pass between this device and one partner.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Copy)]
 pub struct Terms {
-    /// What we ask of it.
-    pub wanted: Scope,
-    /// The most that it is given, whatever it asks.
-    pub limit: Scope,
+    /// Then it is given only what concerns itself, whatever it asks.
+    pub is_out: bool,
     /// Whether we tell it of news. Any partner is answered.
     pub is_stirred: bool,
     /// Whether it is an introducer that was chosen, and so is to keep all deeds for others.
     pub is_relied_on: bool,
 }
 
-#[derive(Default)]
 pub struct Exchange {
-    /// The deeds that have come since the start, each with its source. Its length is the edition.
-    news: Vec<(DeedId, Option<Contact>)>,
+    stance: Stance,
+    news: News,
+    receipts: Receipts,
     partners: BTreeMap<Contact, Partner>,
     stirs: BTreeSet<(Time, Contact)>,
     /// Those from whom we are taking, each with its next turn.
     pulls: BTreeMap<Contact, Pull>,
-    /// The last question of each who waits for our budget.
-    questions: VecDeque<(Contact, u32, PlanQuestion)>,
-    receipts: Vec<(Contact, u32)>,
+    /// Those whose last question waits for our budget: who want only their own deeds, and who want more.
+    askers: [VecDeque<Contact>; 2],
     budget: Budget,
-    /// Stirs and answers take turns.
+    /// Stirs, and answers to those who want more, take turns.
     answers_next: bool,
     wakes_at: Option<Time>,
     fetches_at: Time,
@@ -104,24 +75,19 @@ pub struct Exchange {
 
 struct Partner {
     terms: Terms,
-    /// What it has last asked for.
+    keeps: Keeps,
+    /// The last of its own that it has asked for.
     scope: Option<Scope>,
+    sources: Option<Sources>,
     /// The edition that it has had.
     has: Option<u32>,
     /// When it is next stirred, and how often it has been in vain.
     stir: Option<(Time, u32)>,
     /// The last edition of which it has told us.
     offers: Option<u32>,
-}
-
-struct Pull {
-    edition: u32,
-    /// The next comes last.
-    spans: Vec<Span>,
-    lacking: VecDeque<DeedId>,
-    /// The request that is out, with its number, its first try and how many there were.
-    asked: Option<(u32, PlanQuestion, Time, u32)>,
-    due: Time,
+    question: Option<(u32, PlanQuestion)>,
+    /// When it was last sent something that it has not answered, and what a prompt answer gives back to the budget.
+    owes: Option<(Time, usize)>,
 }
 
 /// What a message has brought.
@@ -132,49 +98,103 @@ pub struct Arrival {
     pub is_relied_on: bool,
 }
 
+impl Default for Exchange {
+    fn default() -> Self {
+        let stance = Stance { own: Scope::People(Vec::new()), keeps: Keeps::Own, sources: vec![] };
+        let (news, receipts, partners, stirs, pulls, askers) = Default::default();
+        let (budget, answers_next, wakes_at, fetches_at, numbers) = Default::default();
+        Self {
+            stance,
+            news,
+            receipts,
+            partners,
+            stirs,
+            pulls,
+            askers,
+            budget,
+            answers_next,
+            wakes_at,
+            fetches_at,
+            numbers,
+        }
+    }
+}
+
 impl Exchange {
-    /// Takes all partners, as they are now. Whoever is new is stirred, and whoever we want more of is asked again.
-    pub fn set_partners(&mut self, now: Time, plan: &Plan, all: BTreeMap<Contact, Terms>) {
+    /// Whoever we want more of is asked again. Call [`Self::set_partners`] next.
+    pub fn set_stance(&mut self, now: Time, stance: Stance) {
+        let old = std::mem::replace(&mut self.stance, stance);
+        if old.sources != self.stance.sources {
+            self.news.add_sources();
+        }
+        if old.keeps != self.stance.keeps || old.keeps == Keeps::Own && old.own != self.stance.own {
+            for (contact, partner) in &self.partners {
+                self.pulls.extend(partner.offers.map(|it| (*contact, Pull::new(now, it, None))));
+            }
+        }
+    }
+
+    /// Takes all partners, as they are now. Whoever is new, or is behind, is stirred.
+    pub fn set_partners(&mut self, now: Time, all: BTreeMap<Contact, Terms>) {
         self.partners.retain(|it, _| all.contains_key(it));
         self.pulls.retain(|it, _| all.contains_key(it));
         self.stirs.retain(|(_, it)| all.contains_key(it));
-        all.into_iter().for_each(|(contact, terms)| self.set_partner(now, plan, contact, terms));
+        self.receipts.forget_the_old(now);
+        all.into_iter().for_each(|(contact, terms)| self.set_partner(now, contact, terms));
     }
 
-    pub fn set_partner(&mut self, now: Time, plan: &Plan, contact: Contact, terms: Terms) {
-        let (scope, has, stir, offers) = Default::default();
-        let new = || Partner { terms: terms.clone(), scope, has, stir, offers };
-        let partner = self.partners.entry(contact).or_insert_with(new);
+    pub fn set_partner(&mut self, now: Time, contact: Contact, terms: Terms) {
+        let (keeps, scope, sources, has, stir, offers, question, owes) = Default::default();
+        let new = Partner { terms, keeps, scope, sources, has, stir, offers, question, owes };
+        let partner = self.partners.entry(contact).or_insert(new);
         let old = std::mem::replace(&mut partner.terms, terms);
-        if let Some(edition) = partner.offers.filter(|_| old.wanted != partner.terms.wanted) {
-            self.pulls.insert(contact, Pull::new(now, edition, None));
-        }
-        partner.has.take_if(|_| old.limit != partner.terms.limit);
+        partner.has.take_if(|has| old.is_out != terms.is_out || !self.news.reaches(*has));
+        let edition = self.news.edition();
         // What it would not want is as good as had.
-        if let Some(has) = &mut partner.has {
-            let news = self.news.iter().skip(*has as usize);
-            let (scope, limit) = (partner.scope.as_ref(), &partner.terms.limit);
-            *has += news.take_while(|it| !is_for(plan, it, contact, scope, limit)).count() as u32;
+        if let Some(has) = partner.has.filter(|has| *has < edition)
+            && self.news.since(has, &partner.hearer(contact)).next().is_none()
+        {
+            partner.has = Some(edition);
         }
-        let is_behind = partner.has.is_none_or(|has| (has as usize) < self.news.len());
-        if is_behind && partner.terms.is_stirred && partner.stir.is_none() && !plan.is_empty() {
+        if partner.has != Some(edition) && terms.is_stirred && partner.stir.is_none() {
             partner.stir = Some((now, 0));
             self.stirs.insert((now, contact));
         }
+    }
+
+    pub fn own(&self) -> &Scope {
+        &self.stance.own
+    }
+
+    /// Whether `partner` has said that it keeps every deed.
+    pub fn keeps_all(&self, partner: &Contact) -> bool {
+        self.partners.get(partner).is_some_and(|it| it.keeps == Keeps::All)
     }
 
     pub fn knows(&self, contact: &Contact) -> bool {
         self.partners.contains_key(contact)
     }
 
-    /// Whether nobody has ever spoken of deeds.
-    pub fn is_idle(&self) -> bool {
-        self.partners.is_empty() && self.wakes_at.is_none()
+    pub fn partners(&self) -> usize {
+        self.partners.len()
+    }
+
+    /// The sources of `member`, if it has said.
+    pub fn sources_of(&self, member: &Contact) -> Option<&Sources> {
+        self.partners.get(member)?.sources.as_ref()
     }
 
     /// Notes a deed that the plan has gained. Call [`Self::set_partners`] after the last.
-    pub fn note(&mut self, id: DeedId, from: Option<Contact>) {
-        self.news.push((id, from));
+    pub fn note(&mut self, now: Time, plan: &Plan, id: DeedId, from: Option<Contact>) {
+        self.news.add(plan, id, from);
+        if let Some(device) = plan.get(&id).and_then(|it| it.act.moved()) {
+            self.receipts.expect(now, *device, (id, self.news.edition(), from));
+        }
+    }
+
+    /// Notes that an older deed may concern more partners than it did.
+    pub fn note_again(&mut self, plan: &Plan, id: DeedId) {
+        self.news.add(plan, id, None);
     }
 
     /// Has those who have not answered stirred at once, since there is more to tell.
@@ -187,17 +207,28 @@ impl Exchange {
         }
     }
 
-    /// The partners who have said that they have had all that we hold for them.
-    pub fn served(&self) -> impl Iterator<Item = &Contact> {
-        let has_all = |it: &Partner| it.has.is_some_and(|has| has as usize >= self.news.len());
-        self.partners.iter().filter(move |(_, it)| has_all(it)).map(|(contact, _)| contact)
+    /// The partners who have said that they have had all that we hold for them, and others who have their latest moves.
+    pub fn served(&self) -> impl Iterator<Item = DeviceId> {
+        let served = self.partners.iter().filter(|(_, it)| it.has == Some(self.news.edition()));
+        served.map(|(contact, _)| contact.device).chain(self.receipts.reached())
     }
 
     pub fn handle(&mut self, now: Time, plan: &Plan, from: Contact, word: PlanWord) -> Arrival {
         let Some(partner) = self.partners.get_mut(&from) else { return Arrival::default() };
-        match word {
-            PlanWord::Stir { edition, news, relies_on_you } => {
+        // What it did not want has been passed over.
+        partner.has.take_if(|_| word.keeps > partner.keeps);
+        partner.keeps = word.keeps;
+        if matches!(word.says, PlanSaying::Ask(..) | PlanSaying::Done(..))
+            && let Some((_, bytes)) = partner.owes.take().filter(|(at, _)| now - *at <= PROMPT.0)
+        {
+            self.budget.refund(now, bytes);
+        }
+        match word.says {
+            PlanSaying::Stir { edition, news, relies_on_you, sources } => {
                 let earlier = partner.offers.replace(edition.max(partner.offers.unwrap_or(0)));
+                if earlier <= Some(edition) {
+                    partner.sources = Some(sources);
+                }
                 match self.pulls.get_mut(&from) {
                     Some(pull) if pull.edition >= edition => {}
                     Some(pull) => pull.extend(edition, news),
@@ -205,26 +236,38 @@ impl Exchange {
                 }
                 return Arrival { deeds: Vec::new(), is_relied_on: relies_on_you };
             }
-            PlanWord::Done(edition) => {
-                partner.has = partner.has.max(Some(edition.min(self.news.len() as u32)));
+            PlanSaying::Done(edition, sources) => {
+                partner.has = partner.has.max(Some(edition.min(self.news.edition())));
+                partner.sources = Some(sources);
                 partner.stir.take().map(|(at, _)| self.stirs.remove(&(at, from)));
-                let terms = partner.terms.clone();
-                self.set_partner(now, plan, from, terms);
+                self.receipts.confirm(&from.device, |_, made| made <= edition);
+                let terms = partner.terms;
+                self.set_partner(now, from, terms);
             }
-            PlanWord::Ask(number, question) => {
-                if let PlanQuestion::Compare(scope, ..) = &question {
+            PlanSaying::Ask(number, question) => {
+                if let PlanQuestion::Compare(scope @ Scope::Of(..), ..) = &question {
                     partner.scope = Some(scope.clone());
                 }
-                match self.questions.iter_mut().find(|it| it.0 == from) {
-                    Some(waiting) => *waiting = (from, number, question),
-                    None => self.questions.push_back((from, number, question)),
+                if partner.question.replace((number, question)).is_none() {
+                    self.askers[usize::from(partner.keeps > Keeps::Own)].push_back(from);
                 }
             }
-            PlanWord::Answer(number, answer) => {
-                let (pull, wanted) = (self.pulls.get_mut(&from), &partner.terms.wanted);
-                let deeds = pull.and_then(|it| it.take(now, (plan, wanted), from, number, answer));
+            PlanSaying::Answer(number, answer) => {
+                let (wants, when) = (self.stance.of(partner), (now, is_a_member(&from)));
+                let people = || self.partners.keys().map(|it| start_of(&it.device)).collect();
+                let pull = self.pulls.get_mut(&from);
+                let deeds =
+                    pull.and_then(|it| it.take(when, (plan, &wants), people, (number, answer)));
                 self.fetches_at = if deeds.is_some() { now } else { self.fetches_at };
                 return Arrival { deeds: deeds.unwrap_or_default(), is_relied_on: false };
+            }
+            PlanSaying::Delivered(_) if partner.terms.is_out => {}
+            PlanSaying::Delivered(ids) => {
+                for (id, device) in
+                    ids.iter().filter_map(|id| Some((id, plan.get(id)?.act.moved()?)))
+                {
+                    self.receipts.confirm(device, |it, _| it == id);
+                }
             }
         }
         Arrival::default()
@@ -236,45 +279,61 @@ impl Exchange {
 
     /// All that is to be sent now. A message counts `dearness` times against the budget.
     pub fn poll(&mut self, now: Time, plan: &Plan, dearness: usize) -> Vec<(Contact, Vec<u8>)> {
-        let mut out = self.ask(now, plan);
-        out.extend(self.receipts.drain(..).map(|(to, it)| (to, wire::encode(&PlanWord::Done(it)))));
+        let keeps = self.stance.keeps;
+        let encode = |(to, says)| (to, wire::encode(&PlanWord { keeps, says }));
+        let mut out = Vec::from_iter(self.ask(now, plan).into_iter().map(encode));
+        for (to, ids) in self.receipts.take_owed() {
+            out.extend(
+                ids.chunks(LISTED).map(|it| encode((to, PlanSaying::Delivered(it.to_vec())))),
+            );
+        }
         let dearest = (MAX_EXTRA + OVERHEAD) * dearness;
-        let has_stir = |it: &Self| it.stirs.first().is_some_and(|(at, _)| *at <= now);
-        while self.budget.level(now) >= dearest && (has_stir(self) || !self.questions.is_empty()) {
-            self.answers_next ^= true;
-            let answers = !self.questions.is_empty() && (self.answers_next || !has_stir(self));
-            let next = if answers { self.answer(plan) } else { self.stir(now, plan) };
-            if let Some((to, word)) = next.map(|(to, word)| (to, wire::encode(&word))) {
-                self.budget.take(now, (word.len() + OVERHEAD) * dearness);
+        while self.budget.level(now) >= dearest {
+            // Those who have begun are seen through before more are stirred, so that no question waits long.
+            let has_stir = self.stirs.first().is_some_and(|(at, _)| *at <= now);
+            let [own, more] = &mut self.askers;
+            let asker = own.pop_front().or_else(|| {
+                self.answers_next ^= true;
+                (self.answers_next || !has_stir).then(|| more.pop_front())?
+            });
+            let next = match asker {
+                Some(asker) => self.answer(plan, asker),
+                None if has_stir => self.stir(now),
+                None => break,
+            };
+            if let Some((to, word)) = next.map(encode) {
+                let bytes = word.len() + OVERHEAD;
+                self.budget.take(now, bytes * dearness);
+                let owes = (dearness == 1).then_some((now, bytes - bytes / PROMPT.1));
+                self.partners.entry(to).and_modify(|it| it.owes = owes);
                 out.push((to, word));
             }
         }
-        let giving = self.stirs.first().map(|it| it.0).into_iter();
-        let giving =
-            giving.chain(self.questions.front().map(|_| now)).map(|at| at.max(now + ms(20)));
-        self.wakes_at = giving.chain(self.pulls.values().map(|it| it.due.max(now + ms(20)))).min();
+        let answering = self.askers.iter().any(|it| !it.is_empty()).then_some(now);
+        let giving = self.stirs.first().map(|it| it.0).into_iter().chain(answering);
+        let all = giving.chain(self.pulls.values().map(|it| it.due));
+        self.wakes_at = all.min().map(|at| at.max(now + ms(20)));
         out
     }
 
-    fn ask(&mut self, now: Time, plan: &Plan) -> Vec<(Contact, Vec<u8>)> {
+    fn ask(&mut self, now: Time, plan: &Plan) -> Vec<(Contact, PlanSaying)> {
         let mut due = Vec::from_iter(self.pulls.iter_mut().filter(|(_, it)| it.due <= now));
         due.sort_by_key(|(_, pull)| pull.due);
         let (mut out, mut over) = (Vec::new(), Vec::new());
         for (contact, pull) in due {
             if pull.asked.is_none() {
-                pull.lacking.retain(|id| plan.get(id).is_none());
-                let question = if !pull.lacking.is_empty() {
+                if pull.fetches_next(plan) {
                     if now < self.fetches_at {
                         continue;
                     }
                     self.fetches_at = now + FETCH_ALONE;
-                    let some = pull.lacking.len().min(FETCHED);
-                    PlanQuestion::Fetch(pull.lacking.drain(..some).collect())
-                } else if let Some(span) = pull.spans.pop() {
-                    let wanted = &self.partners[contact].terms.wanted;
-                    PlanQuestion::Compare(wanted.clone(), span, sum(&span.ids(plan, &[wanted])))
-                } else {
-                    self.receipts.push((*contact, pull.edition));
+                }
+                let Some(question) = pull.next(plan, &self.stance.of(&self.partners[contact]))
+                else {
+                    out.push((
+                        *contact,
+                        PlanSaying::Done(pull.edition, self.stance.sources_for(contact)),
+                    ));
                     over.push(*contact);
                     continue;
                 };
@@ -289,153 +348,81 @@ impl Exchange {
                 continue;
             };
             (pull.due, *tries) = (now + wait(*tries), *tries + 1);
-            out.push((*contact, wire::encode(&PlanWord::Ask(*number, question.clone()))));
+            out.push((*contact, PlanSaying::Ask(*number, question.clone())));
         }
         over.iter().for_each(|it| _ = self.pulls.remove(it));
         out
     }
 
-    fn stir(&mut self, now: Time, plan: &Plan) -> Option<(Contact, PlanWord)> {
+    fn stir(&mut self, now: Time) -> Option<(Contact, PlanSaying)> {
         let (_, to) = self.stirs.pop_first()?;
-        let Partner { terms, scope, has, stir, .. } = self.partners.get_mut(&to)?;
-        let (at, tries) = stir.as_mut()?;
+        let partner = self.partners.get_mut(&to)?;
+        let (at, tries) = partner.stir.as_mut()?;
         (*at, *tries) = (now + wait(*tries), *tries + 1);
         self.stirs.insert((*at, to));
-        let news = has.map(|has| {
-            let news = self.news.iter().skip(has as usize);
-            let news = news.filter(|it| is_for(plan, it, to, scope.as_ref(), &terms.limit));
-            Vec::from_iter(news.map(|(id, _)| *id).take(LISTED + 1))
+        let news = partner.has.filter(|has| self.news.reaches(*has)).and_then(|has| {
+            let hearer = partner.hearer(to);
+            let mut ids = BTreeSet::new();
+            let mut all = self.news.since(has, &hearer).flatten();
+            all.all(|id| !ids.insert(id) || ids.len() <= LISTED).then(|| Vec::from_iter(ids))
         });
-        let (edition, news) = (self.news.len() as u32, news.filter(|it| it.len() <= LISTED));
-        Some((to, PlanWord::Stir { edition, news, relies_on_you: terms.is_relied_on }))
+        let (edition, sources) = (self.news.edition(), self.stance.sources_for(&to));
+        let relies_on_you = partner.terms.is_relied_on;
+        Some((to, PlanSaying::Stir { edition, news, relies_on_you, sources }))
     }
 
-    fn answer(&mut self, plan: &Plan) -> Option<(Contact, PlanWord)> {
-        let (to, number, question) = self.questions.pop_front()?;
-        let limit = &self.partners.get(&to)?.terms.limit;
+    fn answer(&mut self, plan: &Plan, to: Contact) -> Option<(Contact, PlanSaying)> {
+        let partner = self.partners.get_mut(&to)?;
+        let ((number, question), is_out) = (partner.question.take()?, partner.terms.is_out);
         let answer = match question {
             PlanQuestion::Compare(scope, span, theirs) => {
-                let ids = |span: Span| span.ids(plan, &[&scope, limit]);
-                let all = ids(span);
+                let scope = if is_out { Scope::Of(to.device, Vec::new()) } else { scope };
+                let all = span.ids(plan, &scope);
                 if sum(&all) == theirs {
                     PlanAnswer::Ids(Vec::new())
-                } else if all.len() <= LISTED || span.depth >= DEEPEST {
+                } else if all.len() <= LISTED || !span.can_be_cut() {
                     PlanAnswer::Ids(all.into_iter().take(LISTED).collect())
                 } else {
-                    let sum = |ids: Vec<_>| (!ids.is_empty()).then(|| sum(&ids));
-                    PlanAnswer::Parts(span.parts().map(ids).map(sum).collect())
+                    PlanAnswer::Parts(span.parts(&all).map(|(_, sum)| sum).collect())
                 }
             }
             PlanQuestion::Fetch(ids) => {
-                let deeds =
-                    ids.iter().take(FETCHED).map(|id| plan.get(id).filter(|it| limit.has(it)));
+                let may_have = |it: &&Deed| match &it.act {
+                    Act::Move { subject, .. } | Act::Enrolment { subject, .. } => {
+                        !is_out || subject.device == to.device
+                    }
+                    _ => true,
+                };
+                let deeds = ids.iter().take(FETCHED).map(|id| plan.get(id).filter(may_have));
                 let deeds = deeds.map(|deed| deed.map(wire::encode).unwrap_or_default());
                 let mut room = MAX_EXTRA - 16;
                 let fits =
                     |it: &Vec<u8>| room.checked_sub(it.len() + 2).map(|it| room = it).is_some();
-                let deeds = Vec::from_iter(deeds.take_while(fits).map(ByteBuf::from));
-                PlanAnswer::Deeds(deeds)
+                PlanAnswer::Deeds(deeds.take_while(fits).map(ByteBuf::from).collect())
             }
         };
-        Some((to, PlanWord::Answer(number, answer)))
+        Some((to, PlanSaying::Answer(number, answer)))
     }
 }
 
-impl Pull {
-    fn new(now: Time, edition: u32, news: Option<Vec<DeedId>>) -> Self {
-        let (spans, lacking, asked) = Default::default();
-        let mut pull = Self { edition, spans, lacking, asked, due: now };
-        pull.extend(edition, news);
-        pull
+impl Stance {
+    fn of<'a>(&'a self, partner: &Partner) -> Wants<'a> {
+        Wants { own: &self.own, keeps: self.keeps, it_keeps: partner.keeps }
     }
 
-    /// What is new goes first, or a revocation would wait behind a backlog.
-    fn extend(&mut self, edition: u32, news: Option<Vec<DeedId>>) {
-        self.edition = edition;
-        match news {
-            Some(news) => self.lack(news),
-            None => (self.spans, self.lacking) = (vec![Span::default()], VecDeque::new()),
-        }
-    }
-
-    fn lack(&mut self, ids: Vec<DeedId>) {
-        let all = BTreeSet::from_iter(self.lacking.drain(..).chain(ids.into_iter().take(LISTED)));
-        self.lacking = all.into_iter().collect();
-        if self.lacking.len() > 4 * LISTED {
-            self.extend(self.edition, None);
-        }
-    }
-
-    /// The deeds, if it is the answer to a request for some.
-    fn take(
-        &mut self,
-        now: Time,
-        (plan, wanted): (&Plan, &Scope),
-        from: Contact,
-        number: u32,
-        answer: PlanAnswer,
-    ) -> Option<Vec<Deed>> {
-        let (_, question, asked_at, _) = self.asked.take_if(|it| it.0 == number)?;
-        // A whole site may be taking from many members at once, through a link that none of those can see.
-        let rest = if matches!(from.way, Way::Seat(..)) { 4 * (now - asked_at) } else { ms(0) };
-        self.due = now + rest.min(ms(2_000));
-        match (question, answer) {
-            (PlanQuestion::Compare(..), PlanAnswer::Ids(ids)) => {
-                self.due = now;
-                self.lack(ids);
-            }
-            (PlanQuestion::Compare(_, span, _), PlanAnswer::Parts(sums))
-                if span.depth < DEEPEST =>
-            {
-                let differs = |(part, theirs): &(Span, Option<Sum>)| {
-                    theirs.is_some_and(|it| it != sum(&part.ids(plan, &[wanted])))
-                };
-                let parts = Vec::from_iter(span.parts().zip(sums).filter(differs));
-                self.spans.extend(parts.into_iter().rev().map(|(part, _)| part));
-            }
-            (PlanQuestion::Fetch(ids), PlanAnswer::Deeds(deeds)) => {
-                self.lack(ids.into_iter().skip(deeds.len().max(1)).collect());
-                return Some(
-                    deeds.iter().take(FETCHED).filter_map(|it| wire::decode(it)).collect(),
-                );
-            }
-            _ => {}
-        }
-        None
+    fn sources_for(&self, partner: &Contact) -> Sources {
+        if is_a_member(partner) { self.sources.clone() } else { Vec::new() }
     }
 }
 
-impl Span {
-    /// Those of the deeds that are in all these `scopes`.
-    fn ids(self, plan: &Plan, scopes: &[&Scope]) -> Vec<DeedId> {
-        let end = self.start | u32::MAX.checked_shr(4 * u32::from(self.depth)).unwrap_or(0);
-        let bound = |head: u32, rest| {
-            DeedId(std::array::from_fn(|at| head.to_be_bytes().get(at).copied().unwrap_or(rest)))
-        };
-        let deeds = plan.range(bound(self.start, 0)..=bound(end, u8::MAX));
-        deeds.filter(|(_, deed)| scopes.iter().all(|it| it.has(deed))).map(|(id, _)| id).collect()
-    }
-
-    fn parts(self) -> impl Iterator<Item = Self> {
-        let depth = self.depth + 1;
-        (0..PARTS as u32).map(move |n| Self { start: self.start | n << (32 - 4 * depth), depth })
+impl Partner {
+    fn hearer(&self, contact: Contact) -> Hearer<'_> {
+        Hearer { contact, keeps: self.keeps, scope: self.scope.as_ref(), is_out: self.terms.is_out }
     }
 }
 
-/// Whether a partner is to be told of one of the news.
-fn is_for(
-    plan: &Plan,
-    (id, source): &(DeedId, Option<Contact>),
-    partner: Contact,
-    scope: Option<&Scope>,
-    limit: &Scope,
-) -> bool {
-    source.is_none_or(|it| it != partner)
-        && plan.get(id).is_some_and(|it| limit.has(it) && scope.is_none_or(|scope| scope.has(it)))
-}
-
-fn sum(ids: &[DeedId]) -> Sum {
-    *Digest::of("muster deeds", ids).0.first_chunk().expect("a digest is longer")
+fn is_a_member(contact: &Contact) -> bool {
+    matches!(contact.way, Way::Seat(..))
 }
 
 fn wait(tries: u32) -> Duration {

@@ -1,0 +1,48 @@
+# Changes get where they are needed, for a fortnight
+
+Area: organisation. Status: decided.
+
+## The problem
+
+Testers (models) found that [a change stopped at whoever it did not concern](bugs/changes-stop-short.md), while an order crossed at once.
+At the size of 6,000, a move took up to 170 s to pass a carrier. Each sheet cost more than the last, until one silenced the deputy's call.
+
+## Who holds what
+
+| Who | Holds |
+| --- | --- |
+| Every card holder | All that is no move. Its own live moves, and those of whoever was taken off its channels |
+| A *ferry* | All that is live |
+| Deputies, cards with rights, and chosen introducers | Also the moves that are over, which they fetch last. The office needs them |
+
+**Over** must be safe to say with part of the plan. A person's moves are over at the first closing that keeps no channel which any of them names. That asks nothing of the notices, and more moves can only make more of them live.
+The exact test, whether a move still counts, lost: a notice can bring such a move back.
+
+**A ferry.** Members of a call tell each other their *sources*: the introducers that answer them and keep all. If a member shares none with us, we look at our ways out, which are our sources and our other calls.
+For each way the lowest id in the call that has it is the ferry, after a second and for as long as that lasts. Where all consult one carrier there is none.
+
+| Lost, on paper | Why |
+| --- | --- |
+| Everybody on two channels holds all | With a channel for everybody, that is everybody: 90 MB on a radio of sixty |
+| Each asks for what its partners have asked of it | Around any loop that grows to all, for everybody |
+| Small changes flood, and sheets do not | A sheet would still stop at a bridge |
+| A tree of distances to each deputy | It must count to infinity when a deputy goes, and what a carrier holds has no root |
+| Ferry while two keepers' sums differ | They differ for as long as a sheet is on its way, so a whole LAN would set out |
+
+Two carriers are still not joined by clients who consult both. A deputy, or one of the two, must consult the other. A ferry carries no moves that are over.
+
+## What comes first
+
+A device first compares its own part. If a whole scope differs in many places, it next asks for the moves of those who are in touch with it, 64 people at a time, and only then for the rest.
+A giver answers those who want only their own part before it stirs more partners. So no question waits for long, however many clients there are. In 0.8.0, by reading, over 1,300 could starve each other for good.
+
+The budget is still 100 kbit/s, but a message that is answered within 60 ms gets back 31 parts of 32. So a good link carries up to 3.2 Mbit/s, and a slow or lossy one what it did.
+A rate that rises and falls with the measured delay lost: a client is heard three times, which gives no baseline.
+
+**Receipts.** When a partner has had its own move, the giver says so to where that move came from, and so on back. That is sent once, so a loss leaves only "not known to have it yet".
+
+## What a sheet costs
+
+Each call holds a copy of the plan, so each batch of 64 copied all deeds ever signed, and the session then walked them. Now moves are filed by period and by person, behind shared pointers, and only the live are copied or walked.
+News is filed by whom it concerns. Moves that concern neither this device nor its channels are handed to the calls four times a second. A write appends, and no longer reads both files.
+The allowance of moves is for each period, and no honest revocation or closing reaches a limit. The price is that a lost deputy's altered code can sign more, until the office's notice has spread.
