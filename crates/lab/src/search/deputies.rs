@@ -23,6 +23,8 @@ const TICK: u64 = 100;
 /// So many pass before the first step, and at most after the last before all is to be well.
 const FORMING: u64 = 30;
 const SETTLING: u64 = 450;
+/// So many pass after the last closing.
+const CLOSING: u64 = 30;
 /// A deed that a device has held for so many is on its disk.
 const SAVED_AFTER: usize = 12;
 const DEPUTIES: usize = 3;
@@ -70,12 +72,14 @@ pub fn play(seed: u64, options: Options) -> SearchResults {
         shift.pass(ticks);
     }
     let stall = shift.settle();
+    let stranded = stall.is_none().then(|| shift.close()).flatten();
     let wrong = shift
         .leak
         .take()
         .map(|it| ("secrecy", it))
         .into_iter()
         .chain(shift.loss.take().map(|it| ("disk", it)))
+        .chain(stranded.map(|it| ("stranded", it)))
         .chain(stall.map(|it| ("progress", it)));
     let wrong = Vec::from_iter(wrong.map(|(kind, detail)| (kind.to_owned(), detail)));
     let (kinds, peers) = (wrong.iter().map(|it| it.0.clone()).collect(), shift.peers);
@@ -308,6 +312,21 @@ impl Shift {
             amiss = Some(self.amiss()?);
         }
         amiss
+    }
+
+    /// Ends the period, and says who is not back on the channels of their card by the time that they have heard.
+    /// That asks nothing of [`rules`].
+    fn close(&mut self) -> Option<String> {
+        self.site.edit(0, PlanEdit::Close(Vec::new()));
+        self.pass(CLOSING);
+        let (plan, people) = (self.knowledge(0), self.people());
+        let period = self.site.peer(0)?.plan().period();
+        (0..self.peers).find_map(|peer| {
+            let (it, person) = (self.site.peer(peer)?, &people[peer]);
+            let is_gone = self.lost == Some(peer) || plan.revokes(&person.device);
+            let on = it.card().filter(|_| !is_gone && it.plan().period() == period)?.channels();
+            (on != person.on_card).then(|| format!("after a closing {peer} is on {on:?}"))
+        })
     }
 
     /// All who heed the plan are to be where the first deputy's says, and to hear each other there.
