@@ -175,6 +175,11 @@ impl Card {
         self.working.as_ref().map_or(&self.credential().channels, |it| &it.0)
     }
 
+    /// Whether the office has given it `channel`, and the plan has taken that away.
+    pub fn is_taken_off(&self, channel: &Channel) -> bool {
+        self.credential().channels.contains(channel) && !self.channels().contains(channel)
+    }
+
     /// What everybody in the organisation knows.
     pub fn secret(&self) -> &Secret {
         &self.content.secret

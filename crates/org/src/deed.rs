@@ -10,6 +10,8 @@ use crate::{Channel, Commission, OrgId, Pass};
 /// The most bytes of a deed, so that one fits a datagram.
 pub const MAX_DEED: usize = 960;
 const PURPOSE: &str = "muster deed";
+/// The bit of a move's `carded` which says that [`Act::is_only`]. No move names as many channels.
+pub(crate) const ONLY: u16 = 1 << 15;
 
 /// An operational period. The first is 0.
 pub type Period = u16;
@@ -36,10 +38,12 @@ pub enum Act {
         /// Where it goes.
         on: Option<Assignment>,
         /// A bit for each of those channels that is on the subject's card, by the deputy's roster. Only counts go by that.
+        /// The highest says that [`Act::is_only`].
         carded: u16,
         /// The period in which it was signed.
         during: Period,
-        /// Tells it from an earlier move that said the same.
+        /// Tells it from an earlier move that said the same. The first four bytes, big-endian, rise with each move that
+        /// one device signs. In release 0.8.0 they were random, as the rest are.
         occasion: [u8; 8],
     },
     /// The device is lost.
@@ -175,11 +179,16 @@ impl Act {
         if let Self::Move { off, .. } = self { off } else { &[] }
     }
 
+    /// Whether its subject is also to leave any channel of their card that its deputy's roster does not know of.
+    pub fn is_only(&self) -> bool {
+        matches!(self, Self::Move { carded, .. } if carded & ONLY != 0)
+    }
+
     /// The channels that it names, and that its deputy took to be on the subject's card.
     pub(crate) fn carded(&self) -> impl Iterator<Item = &Channel> {
         let bits = if let Self::Move { carded, .. } = self { *carded } else { 0 };
         self.channels()
-            .zip(0..u16::BITS)
+            .zip(0..ONLY.ilog2())
             .filter(move |(_, at)| bits >> at & 1 == 1)
             .map(|(it, _)| it)
     }

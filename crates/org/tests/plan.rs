@@ -217,6 +217,26 @@ fn the_office_voids_a_lost_deputy_s_deeds_but_brings_nobody_back_from_a_closed_p
 }
 
 #[test]
+fn only_takes_somebody_off_channels_that_the_deputy_s_roster_does_not_know_of() {
+    let (mut it, mut plan) = (Relief::new(1, 3), Plan::default());
+    let (name, callsign) = ("P4".parse().unwrap(), "K4".parse().unwrap());
+    it.cards[4] = it.office.card(&Person { name, callsign, channels: channels(&["B", "C"]) }, 0);
+    let only = || {
+        let on = channels(&["DIV C"]);
+        PlanEdit::Place(vec![Placing { who: "K4".into(), on, off: vec![], only: true }])
+    };
+    it.sign(0, &mut plan, place(4, &["DIV C"], &["A"]));
+    assert_eq!(it.on(&plan, 4), "B,C,DIV C");
+    it.sign(0, &mut plan, only());
+    assert!(it.on(&plan, 4) == "DIV C" && it.sign(0, &mut plan, only()).is_empty());
+    it.sign(1, &mut plan, PlanEdit::Close(channels(&["DIV C"])));
+    it.sign(1, &mut plan, place(4, &["B"], &[]));
+    assert_eq!(it.on(&plan, 4), "B,DIV C");
+    it.sign(1, &mut plan, PlanEdit::Close(vec![]));
+    assert_eq!(it.on(&plan, 4), "B,C");
+}
+
+#[test]
 fn head_counts_follow_the_moves() {
     let (mut it, mut plan) = (Relief::new(1, 3), Plan::default());
     it.sign(0, &mut plan, place(3, &["DIV C"], &["A"]));

@@ -1,7 +1,7 @@
 //! What a period did ends with it. `muster-org`'s model tries every short history: these play a few in calls.
 
 use muster_lab::sim::Incident;
-use muster_node::PlanEdit;
+use muster_node::{Placing, PlanEdit};
 
 use crate::MED;
 use crate::seeds::for_seeds;
@@ -68,4 +68,16 @@ fn whoever_was_only_taken_off_a_kept_channel_hears_nothing_until_a_closing_does_
         close(&mut site, 0, &[]);
         site.becomes_call_of("0-5", 3 * SOON);
     });
+}
+
+#[test]
+fn only_takes_somebody_with_an_older_card_out_of_its_call_until_the_period_ends() {
+    let mut site = crate::site(4, 0);
+    site.issue_cards("3", &["SAR"]).commission("0", &[]).issue_cards("3", &[MED]);
+    site.show_lan("0-3", 0).go_up("0-3").becomes_call_of("0-3", SOON);
+    let on = vec![DIV.parse().unwrap()];
+    site.edit(0, PlanEdit::Place(vec![Placing { who: "K3".into(), on, off: vec![], only: true }]));
+    site.becomes_call_of("0-2", SOON);
+    close(&mut site, 0, &[]);
+    site.becomes_call_of("0-3", SOON);
 }

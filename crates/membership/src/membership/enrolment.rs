@@ -132,7 +132,9 @@ impl Membership {
 
     /// Whether the plan leaves this device no place here, so that it is to hang up.
     pub fn is_off_the_plan(&self) -> bool {
-        self.plan_refuses(&self.me.0, self.post.as_ref().map(|post| &post.pass))
+        let ours = self.who.card.as_ref().zip(self.plan_setting().and_then(|it| it.channel));
+        ours.is_some_and(|(card, channel)| card.is_taken_off(channel))
+            || self.plan_refuses(&self.me.0, self.post.as_ref().map(|post| &post.pass))
     }
 
     /// Whether our seat rests on an assignment that has ended, and we have another pass to show.

@@ -7,6 +7,7 @@ use muster_base::{DeviceId, Name, Random};
 use serde::{Deserialize, Serialize};
 
 use super::{Allowance, Issuer, Out, Reading};
+use crate::deed::ONLY;
 use crate::kit::Kit;
 use crate::{
     Act, Assignment, Card, CardOffer, Channel, Credential, Deed, Entry, Listed, MAX_CHANNELS,
@@ -168,7 +169,13 @@ impl<'a> Desk<'a> {
             PlanEdit::Enrol(newcomer) => self.enrol(newcomer, random).map_err(|fault| vec![fault]),
             PlanEdit::Close(keeps) => self.close(keeps),
         };
-        let acts = acts.map_err(DeskError::Faults)?;
+        let mut acts = acts.map_err(DeskError::Faults)?;
+        let held = self.reading.plan.0.signed.values().sum::<usize>() as u32;
+        for (act, serial) in acts.iter_mut().zip(held..) {
+            if let Act::Move { occasion, .. } = act {
+                occasion[..4].copy_from_slice(&serial.to_be_bytes());
+            }
+        }
         for allowance in BTreeSet::from_iter(acts.iter().map(Allowance::of)) {
             let signed = self.reading.plan.count(self.kit.commission.deputy, allowance);
             let left = allowance.limit() - signed;
@@ -222,7 +229,9 @@ impl<'a> Desk<'a> {
         let now = reading.channels_of(device, &who.channels).into_iter().map(|(it, _)| it.clone());
         let (now, on) = (BTreeSet::from_iter(now), BTreeSet::from_iter(wish.on));
         let mut off = BTreeSet::from_iter(wish.off);
-        off.extend(now.difference(&on).filter(|_| wish.only).cloned());
+        off.extend(
+            now.iter().chain(&who.channels).filter(|it| wish.only && !on.contains(it)).cloned(),
+        );
         if let Some(both) = on.intersection(&off).next() {
             return Err(format!("cannot be both on and off {both}"));
         } else if self.out(who).is_some() && !on.is_empty() {
@@ -232,16 +241,21 @@ impl<'a> Desk<'a> {
         }
         // The card in their hands may be older than our roster, so it is no reason to sign nothing.
         let is_so = on.iter().all(|it| reading.assigns(device, it))
-            && off.iter().all(|it| reading.is_off(device, it));
+            && off.iter().all(|it| reading.is_off(device, it))
+            && !(wish.only && reading.place(device).only.is_none());
         // Else all of it is signed. A half that rested on another deputy's word could become void by itself.
-        Ok(if is_so { Vec::new() } else { self.pack(who, on.iter(), &Vec::from_iter(off), random) })
+        Ok(if is_so {
+            Vec::new()
+        } else {
+            self.pack(who, on.iter(), (&Vec::from_iter(off), wish.only), random)
+        })
     }
 
     fn pack<'b>(
         &self,
         who: &Listed,
         on: impl Iterator<Item = &'b Channel>,
-        off: &[Channel],
+        (off, only): (&[Channel], bool),
         random: &mut Random,
     ) -> Vec<Act> {
         let mut on = on.flat_map(|channel| self.assignments(who, channel));
@@ -251,7 +265,9 @@ impl<'a> Desk<'a> {
             (off, on) => {
                 let off = off.unwrap_or_default().to_vec();
                 let named = off.iter().chain(on.as_ref().map(|it| &it.channel)).zip(0..);
-                let carded = named.map(|(it, at)| u16::from(who.channels.contains(it)) << at).sum();
+                let carded =
+                    named.map(|(it, at)| u16::from(who.channels.contains(it)) << at).sum::<u16>();
+                let carded = carded | if only { ONLY } else { 0 };
                 let (subject, during, occasion) =
                     (subject(who), self.reading.period(), random.bytes());
                 Some(Act::Move { subject, off, on, carded, during, occasion })

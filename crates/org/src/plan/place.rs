@@ -13,6 +13,8 @@ pub(super) struct Place<'a> {
     /// The assignments that have not ended.
     pub on: BTreeMap<&'a Channel, &'a Deed>,
     pub off: BTreeMap<&'a Channel, Withdrawal>,
+    /// After a move that [`crate::Act::is_only`], the card counts for these channels at most: those with an assignment in its period, or since.
+    pub only: Option<BTreeSet<&'a Channel>>,
 }
 
 /// The moves of one period that take a device off a channel, and that no assignment lifts.
@@ -50,12 +52,22 @@ impl<'a> Place<'a> {
         self.off.get(channel).filter(|it| !it.has_ended).map_or(&[], |it| &it.deeds)
     }
 
+    /// Whether it is on `channel` if its card has that.
+    pub fn leaves_it_on(&self, channel: &Channel) -> bool {
+        self.withdrawals(channel).is_empty()
+            && self.only.as_ref().is_none_or(|it| it.contains(channel))
+    }
+
     /// A later period overrules an earlier. Within one, an *off* wins over each *on* that had not seen it.
     fn play(&mut self, moves: &[&'a Filed]) {
         let mut lifted = BTreeSet::new();
+        if moves.iter().any(|it| it.deed.act.is_only()) {
+            self.only = Some(self.on.keys().copied().collect());
+        }
         for Filed { period, deed, .. } in moves {
             let Some((_, on)) = deed.act.assignment() else { continue };
             self.off.remove(&on.channel);
+            self.only.iter_mut().for_each(|it| _ = it.insert(&on.channel));
             lifted.extend(on.despite.iter().map(|id| (&on.channel, id)));
             // A closing of release 0.8.0 came with assignments that it had ended, which only lift.
             if on.period >= *period {
@@ -77,6 +89,7 @@ impl<'a> Place<'a> {
     fn close(&mut self, kept: &[&Channel]) {
         let was_assigned = !self.on.is_empty();
         self.on.retain(|channel, _| kept.contains(channel));
+        self.only.take_if(|_| self.on.is_empty());
         for (channel, off) in self.off.iter_mut().filter(|_| self.on.is_empty()) {
             off.has_ended |= was_assigned || !kept.contains(channel);
         }

@@ -127,7 +127,7 @@ impl<'a> Reading<'a> {
             return Vec::new();
         }
         let place = self.place(device);
-        let carded = own.iter().filter(|it| place.withdrawals(it).is_empty()).map(|it| (it, None));
+        let carded = own.iter().filter(|it| place.leaves_it_on(it)).map(|it| (it, None));
         let assigned = place.on.iter().filter(|(it, _)| !own.contains(it));
         let assigned = assigned.map(|(channel, deed)| (*channel, Some(*deed)));
         let mut all = Vec::from_iter(carded.chain(assigned).take(MAX_CHANNELS));

@@ -197,7 +197,8 @@ impl Session {
             |it: &&Channel| assigned.contains(it) || gained.contains(it) && !self.has_left(it);
         let mut next = Vec::from_iter(card.channels().iter().filter(is_next));
         let has_another = self.calls.iter().any(|(id, call)| call.is_shown() && !left.contains(id));
-        let has_lapsed = lost.iter().any(|it| !cx.peer.plan().is_off(&self.device, it));
+        let has_lapsed =
+            lost.iter().any(|it| !(is_carded(it) || cx.peer.plan().is_off(&self.device, it)));
         if next.is_empty() && has_lapsed && !(self.stays_up || has_another) {
             next.extend(card.channels().iter().filter(|it| !self.has_left(it)));
         }
