@@ -59,7 +59,7 @@ impl OrderCommand {
                 let (text, replaces) = (words.join(" "), replace.map(Vec::from_iter));
                 OrderRequest::Send(NewOrder {
                     text,
-                    to,
+                    to: (!to.is_empty()).then_some(to),
                     voice: voice.transpose()?,
                     replaces,
                     source: None,

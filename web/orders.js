@@ -64,7 +64,8 @@ export function wireOrders(send, showProblem) {
     event.preventDefault();
     const to = channels.value.split(/[,;]/).flatMap((name) => name.trim() || []);
     const whom = to.join(", ") || (replaced ? "those who had the last" : "everybody");
-    const order = { text: words.value, to, replaces: replaced ? [replaced] : null };
+    const replaces = replaced ? [replaced] : null;
+    const order = { text: words.value, to: to.length > 0 ? to : null, replaces };
     const question = `Send this order to ${whom}?`;
     ask({ question, detail: words.value, verb: "Send the order" }, { send: order });
   };

@@ -64,7 +64,7 @@ pub fn read(text: &str, to: Vec<Channel>) -> Result<OrderRequest, String> {
     }
     parts.extend((!area.is_empty()).then(|| format!("Area: {area}")));
     let text = format!("{prefix}{}", parts.join("\n"));
-    Ok(OrderRequest::Send(NewOrder { text, to, voice: None, replaces, source }))
+    Ok(OrderRequest::Send(NewOrder { text, to: Some(to), voice: None, replaces, source }))
 }
 
 /// The message of an order, or of its cancel. `all` may have the order that it replaces.

@@ -72,10 +72,11 @@ pub fn enrol(
             .is_some_and(|all| !all.iter().any(|it| it.device == new.device && gives_all(it)))
     };
     let place = out.canonicalize().map_err(|error| files::unwritable(out, error))?;
-    let teams = if rights.is_empty() { Teams::new() } else { teams(&office.register, &people) };
-    let look = |register: &Register, listed: &[(Entry, bool)], person: &Person| {
+    let look = |register: &Register,
+                (listed, teams): &(Vec<(Entry, bool)>, Teams),
+                person: &Person| {
         let rights = rights.get(&person.callsign).copied().unwrap_or_default();
-        let card = register.authority().warrant(register.card(person), rights, &teams);
+        let card = register.authority().warrant(register.card(person), rights, teams);
         let card = match rights.has(Right::Deputy) {
             true => {
                 let listed = listed.iter().map(|(entry, is_deputy)| (entry, *is_deputy));
@@ -120,7 +121,7 @@ pub fn enrol(
         ))
     };
     let look_at_all = |register: &Register| {
-        let listed = for_deputies(register, &people, &rights);
+        let listed = for_rights(register, &people, &rights);
         try_in_parallel(&people, |person| look(register, &listed, person))
     };
     let mut found = look_at_all(&office.register)?;
@@ -210,26 +211,15 @@ fn head_counts(cards: &[Card]) -> BTreeMap<&Channel, usize> {
     counts
 }
 
-/// Each channel's head count. A roster may be only a part of the organisation, so earlier cards count too.
-fn teams(register: &Register, people: &[Person]) -> Teams {
-    let earlier = register.issued().filter(|it| !register.notices().revokes(&it.device));
-    let earlier = earlier.map(|it| (it.callsign.folded(), &it.channels));
-    let all = earlier.chain(people.iter().map(|it| (it.callsign.folded(), &it.channels)));
-    let mut teams = Teams::new();
-    for channel in HashMap::<_, _>::from_iter(all).into_values().flat_map(BTreeSet::from_iter) {
-        *teams.entry(channel.clone()).or_default() += 1;
-    }
-    teams
-}
-
-/// Whom deputies can name, if there are any, and whether each is one too. Earlier cards count, as for [`teams`].
-fn for_deputies(
+/// Whom cards with rights list: all whom deputies can name, with whether each is one too, and the teams.
+/// A roster may be only a part of the organisation, so earlier cards count as well.
+fn for_rights(
     register: &Register,
     people: &[Person],
     rights: &BTreeMap<Name, Rights>,
-) -> Vec<(Entry, bool)> {
-    if !rights.values().any(|it| it.has(Right::Deputy)) {
-        return Vec::new();
+) -> (Vec<(Entry, bool)>, Teams) {
+    if rights.is_empty() {
+        return Default::default();
     }
     let earlier = register.issued().filter(|it| !register.notices().revokes(&it.device));
     let earlier = earlier.map(|it| (it.clone(), Rights::default()));
@@ -237,11 +227,14 @@ fn for_deputies(
         let given = rights.get(&person.callsign).copied().unwrap_or_default();
         (Entry::clone(register.card(person).credential()), given)
     });
-    let all = earlier.chain(now).map(|(entry, given)| {
+    let all = Vec::from_iter(earlier.chain(now));
+    let latest = HashMap::<_, _>::from_iter(all.iter().map(|it| (it.0.callsign.folded(), &it.0)));
+    let teams = latest.into_values().collect();
+    let all = all.into_iter().map(|(entry, given)| {
         let is_deputy = given.union(register.rights(&entry.device)).has(Right::Deputy);
         (entry.device, (entry, is_deputy))
     });
-    BTreeMap::from_iter(all).into_values().collect()
+    (BTreeMap::from_iter(all).into_values().collect(), teams)
 }
 
 fn by_callsign(register: &Register) -> HashMap<String, Vec<Entry>> {

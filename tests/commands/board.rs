@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use muster_node::{Home, Person, Teams};
+use muster_node::{Home, Person};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
@@ -15,11 +15,13 @@ fn first(post: &Device, test: impl Fn(&Value) -> bool) -> Value {
 }
 
 /// A card that may watch, and has no channel. MED has so many `cards`.
-fn post(cards: u32) -> Device {
+fn post(cards: usize) -> Device {
     let (post, name) = (Device::new("Post"), "Post".parse().unwrap());
     let card =
         authority().card(&Person { name, callsign: "P1".parse().unwrap(), channels: vec![] }, 0);
-    let teams = Teams::from([("MED".parse().unwrap(), cards)]);
+    let roster =
+        [("Ann", "A1", "MED"), ("Bo", "B1", "MED"), ("Cy", "C1", "MED"), ("Di", "D1", "MED")];
+    let teams = crate::support::teams(&roster[..cards]);
     Home::enrol(&post.home, &authority().warrant(card, "watch".parse().unwrap(), &teams)).unwrap();
     post
 }

@@ -1,13 +1,16 @@
 //! Orders, from the command to the count, the record and the air.
 
+mod counting;
+mod saved;
+
 use std::fs;
 use std::net::UdpSocket;
 
-use muster_node::{Home, Person, Teams};
+use muster_node::{Home, Person};
 use serde_json::{Value, json};
 
 use crate::sound::{TUNE, notes, peer, save_tune};
-use crate::support::{Device, PATIENCE, Process, authority, eventually};
+use crate::support::{Device, PATIENCE, Process, authority, eventually, teams};
 
 /// Ann, who may give orders, on CMD; Bo, on that and MED; and Cy, on MED alone. Nobody is on SAR.
 fn incident() -> ([Device; 3], [Process; 3], String) {
@@ -15,9 +18,13 @@ fn incident() -> ([Device; 3], [Process; 3], String) {
     let (name, callsign) = ("Ann".parse().unwrap(), "A1".parse().unwrap());
     let card =
         authority().card(&Person { name, callsign, channels: vec!["CMD".parse().unwrap()] }, 0);
-    let teams =
-        [("CMD", 2), ("MED", 2), ("SAR NORTH", 1)].map(|(it, cards)| (it.parse().unwrap(), cards));
-    let card = authority().warrant(card, "orders".parse().unwrap(), &Teams::from(teams));
+    let teams = teams(&[
+        ("Ann", "A1", "CMD"),
+        ("Bo", "B1", "CMD,MED"),
+        ("Cy", "C1", "MED"),
+        ("Di", "D1", "SAR NORTH"),
+    ]);
+    let card = authority().warrant(card, "orders".parse().unwrap(), &teams);
     Home::enrol(&ann.home, &card).unwrap();
     let (bo, cy) = (Device::enrolled("Bo", "B1", "CMD MED"), Device::enrolled("Cy", "C1", "MED"));
     let (middle, address) = bo.up(&[]);
@@ -293,4 +300,39 @@ fn cap_messages_give_replace_and_cancel_orders_and_are_written_of_them() {
         fs::write(&file, bad).unwrap();
         ann.run(&["order", "--from-cap", file.to_str().unwrap()]).fails(3, "not_possible");
     }
+}
+
+#[test]
+fn a_public_update_of_a_private_alert_goes_to_everybody() {
+    let ([ann, _bo, _cy], [_sender, _middle, mut far], _) = incident();
+    let info = "<c:info><c:event>Flood</c:event></c:info>";
+    let earlier = "<c:references>county@example.org,1,2027-01-08T06:00:00-05:00</c:references>";
+    let update = message("2", "Update", &format!("{earlier}{info}")).replace("Private", "Public");
+    let file = ann.home.with_file_name("cap.xml");
+    for (text, to) in
+        [(message("1", "Alert", info), json!(["MED", "SAR NORTH"])), (update, json!([]))]
+    {
+        fs::write(&file, text).unwrap();
+        ann.ask(&["order", "--from-cap", file.to_str().unwrap()]);
+        assert_eq!(order(&mut far, "given")["to"], to);
+    }
+}
+
+#[test]
+fn one_acknowledge_answers_an_alert_or_an_order_whichever_came_first() {
+    let ([ann, bo, cy], [_sender, _middle, mut far], _) = incident();
+    let answer = |args: &[&str]| {
+        let lines = cy.words(&[args, &["--json"]].concat());
+        let text = |line| serde_json::from_str::<Value>(line).unwrap()["text"].take();
+        Vec::from_iter(lines.lines().map(text))
+    };
+    ann.ask(&["order", "Boil all water", "--to", "MED"]);
+    order(&mut far, "given");
+    bo.ask(&["alert", "MED", "--text", "Chest pain"]);
+    far.next("alert");
+    ann.ask(&["order", "Evacuate now"]);
+    order(&mut far, "given");
+    assert_eq!(answer(&["acknowledge", "MED"]), ["Boil all water"]);
+    assert_eq!(answer(&["acknowledge"]), ["Chest pain"]);
+    assert_eq!(answer(&["acknowledge"]), ["Evacuate now"]);
 }

@@ -48,12 +48,12 @@ impl Office {
         self.out.with_file_name(name).display().to_string()
     }
 
-    fn enrol(&self, roster: impl AsRef<[u8]>) -> Value {
+    pub fn enrol(&self, roster: impl AsRef<[u8]>) -> Value {
         let roster = self.file("roster.csv", roster);
         self.device.ask(&["org", "enrol", "--roster", &roster, "--out", &self.path("cards")])
     }
 
-    fn card(&self, callsign: &str) -> String {
+    pub fn card(&self, callsign: &str) -> String {
         self.path(&format!("cards/{callsign}.card"))
     }
 

@@ -254,6 +254,16 @@ pub fn enrolled<const N: usize>(roster: [(&'static str, &str, &str); N]) -> [Dev
     roster.map(|(name, callsign, channels)| Device::enrolled(name, callsign, channels))
 }
 
+/// The office's list of these people, for a card with rights.
+pub fn teams(roster: &[(&str, &str, &str)]) -> muster_node::Teams {
+    let cards = Vec::from_iter(roster.iter().map(|(name, callsign, channels)| {
+        let (name, callsign) = (name.parse().unwrap(), callsign.parse().unwrap());
+        let channels = channels.split_terminator(',').map(|one| one.parse().unwrap()).collect();
+        authority().card(&Person { name, callsign, channels }, 0)
+    }));
+    cards.iter().map(|it| &**it.credential()).collect()
+}
+
 /// A call of these devices, in which all have the last view.
 pub fn call_of<const N: usize>(devices: &[Device; N]) -> [Process; N] {
     let (first, ticket) = devices[0].call(&[]);

@@ -1,6 +1,6 @@
 //! The organisation that a run's seed founds, and the cards of those who are on its channels.
 
-use muster_node::{Authority, Card, Channel, Notice, Person};
+use muster_node::{Authority, Card, Channel, Notice, Person, Teams, Who};
 
 use crate::dice;
 use crate::orders::name;
@@ -26,6 +26,14 @@ pub fn call_of(channel: &Channel) -> CallIndex {
 pub fn card(seed: u64, peer: PeerIndex, channels: Vec<Channel>) -> Card {
     let callsign = format!("K{peer}").parse().expect("short and plain");
     authority(seed).card(&Person { name: name(peer), callsign, channels }, 0)
+}
+
+/// The office's list, if these hold the cards for each call.
+pub fn teams(seed: u64, holders: &[Vec<PeerIndex>]) -> Teams {
+    let who = |peer: &PeerIndex| Who::of(&card(seed, *peer, Vec::new()).credential().device);
+    let calls = holders.iter().enumerate().filter(|(_, peers)| !peers.is_empty());
+    let channels = calls.map(|(call, peers)| (channel(call), peers.iter().map(who).collect()));
+    Teams { channels: channels.collect(), ..Teams::default() }
 }
 
 /// The notice that revokes it.

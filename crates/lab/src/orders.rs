@@ -36,8 +36,8 @@ pub struct Briefing {
     pub parts: Vec<CallBrief>,
     /// The channels on its card. With none, it has no card.
     pub channels: Vec<CallIndex>,
-    /// If its card may give orders: each call's number of card holders, where it is a channel.
-    pub teams: Option<Vec<u32>>,
+    /// If its card may give orders: each call's card holders, where it is a channel.
+    pub teams: Option<Vec<Vec<PeerIndex>>>,
     /// Whether it is a carrier.
     pub carries: bool,
     /// What its host calls its network.
@@ -205,12 +205,10 @@ impl Briefing {
 
     fn with_rights(&self, card: Card) -> Card {
         let Some(teams) = &self.teams else { return card };
-        let teams = teams.iter().enumerate().filter(|(_, cards)| **cards > 0);
-        let teams = teams.map(|(call, cards)| (cards::channel(call), *cards)).collect();
         cards::authority(self.seed).warrant(
             card,
             [muster_node::Right::Orders].into_iter().collect(),
-            &teams,
+            &cards::teams(self.seed, teams),
         )
     }
 

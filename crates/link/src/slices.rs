@@ -35,6 +35,11 @@ pub(crate) fn cut(whole: &Transmit) -> impl Iterator<Item = Transmit> {
     })
 }
 
+/// A sealed datagram as any path carries it. This is for a path that no link tests.
+pub fn fit_any_path(whole: Transmit) -> Vec<Transmit> {
+    if whole.bytes.len() > NARROW { cut(&whole).collect() } else { vec![whole] }
+}
+
 /// Whether [`Slices::join`] is for this datagram.
 pub fn is_slice(datagram: &[u8]) -> bool {
     datagram.first() == Some(&SLICE)

@@ -50,12 +50,10 @@ pub fn facts(held: &HeldOrder, (me, name): (DeviceId, &str)) -> Vec<LogEntry> {
 /// The organisation that gave its sender the right, if a line that bears a proof says what was signed.
 pub fn authority(line: &LogLine) -> Option<OrgId> {
     let (order, end): Proof = wire::decode(&BASE64.decode(line.entry.proof()?.as_bytes()).ok()?)?;
-    let organisation = wire::decode::<Order>(&order)?.warrant.organisation;
+    let organisation = Order::organisation_in(&order)?;
     let order = Order::read(&order, organisation).filter(|it| it.text.is_some())?;
     let end = match end {
-        Some(end) => {
-            Some(Order::read(&end, organisation).filter(|it| it.ends.contains(&order.id()))?)
-        }
+        Some(end) => Some(Order::read(&end, organisation).filter(|it| it.is_end_of(&order))?),
         None => None,
     };
     let mut fact = line.entry.clone();

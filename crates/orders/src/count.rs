@@ -1,11 +1,11 @@
-//! What a tally means to the order's sender. Only the office's list can show that a team is silent.
+//! What a tally means to the order's sender. Each person who belongs on a team must answer: nobody fills another's place.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_base::Name;
-use muster_org::{Channel, Roll};
+use muster_org::{Channel, Roll, Who};
 
-use crate::{Answer, HeldOrder, Who};
+use crate::{Answer, HeldOrder};
 
 /// How an order stands with all whom it is for.
 #[derive(Clone, Debug, PartialEq)]
@@ -16,20 +16,22 @@ pub struct Count {
     pub listed: usize,
     /// How many of those have acknowledged it.
     pub acknowledged: usize,
-    /// Whether the card lists the organisation's teams. If not, any number may be missing.
+    /// See [`Roll::knows_teams`].
     pub knows_teams: bool,
+    /// See [`Roll::knows_people`].
+    pub knows_people: bool,
 }
 
 /// How it stands with one channel.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TeamCount {
-    /// Which.
-    pub channel: Channel,
-    /// Each person whom its calls have listed, those who lack the order first.
+    /// Which. An order to everybody is also for those who are on none.
+    pub channel: Option<Channel>,
+    /// Each person whom its calls have listed, or who has answered from outside them. Those who lack the order come first.
     pub people: Vec<(Who, Name, Answer)>,
     /// How many more they have listed, whose names are on their way.
     pub unnamed: usize,
-    /// At least so many who are expected on it are none of those. They may be off duty, or in a call that is cut off.
+    /// At least so many who belong on it are none of those. They may be off duty, or in a call that is cut off.
     pub unseen: usize,
     /// All of that in one word.
     pub state: TeamState,
@@ -42,7 +44,7 @@ pub enum TeamState {
     Silent,
     /// Somebody whom it lists has yet to acknowledge.
     Waiting,
-    /// All whom it lists have, but those may not be all who have a card for it.
+    /// All whom it lists have, but those may not be all who belong on it.
     Answered,
     /// So have all of those.
     Complete,
@@ -52,70 +54,82 @@ impl Count {
     /// The count of one of this device's own orders, by its `roll`. A revoked device
     /// is not its person, so its answer counts for nothing.
     pub fn of(held: &HeldOrder, roll: &Roll) -> Self {
-        let sheets = &held.tally.teams;
-        // Somebody may have answered on another channel, after leaving this one.
-        let mut best = BTreeMap::new();
-        for (who, line) in sheets.values().flat_map(|it| &it.lines) {
-            best.entry(*who).and_modify(|it| *it = line.answer.max(*it)).or_insert(line.answer);
-        }
-        let revoked = BTreeSet::from_iter(roll.revoked.iter().map(Who::of));
-        best.retain(|who, answer| *answer != Answer::Unattended && !revoked.contains(who));
+        let (to, sheets) = (&held.order.to, &held.tally.teams);
         let sender = Who::of(&held.order.sender());
-        let all = roll
-            .teams
-            .iter()
-            .filter(|it| held.order.to.is_empty() && it.1.size() > 0)
-            .map(|it| it.0);
-        let channels = BTreeSet::from_iter(all.chain(&held.order.to).chain(sheets.keys()));
-        let team = |channel: &Channel| {
-            let (sheet, crew) = (sheets.get(channel), roll.teams.get(channel));
-            let excused = BTreeSet::from_iter(crew.iter().flat_map(|it| &it.excused).map(Who::of));
-            let counts = |who: &Who| !revoked.contains(who) && !excused.contains(who);
-            let lines = || sheet.into_iter().flat_map(|it| &it.lines).filter(|it| counts(it.0));
-            let people =
-                lines().filter_map(|(who, it)| Some((*who, it.name.clone(), *best.get(who)?)));
-            let mut people = Vec::from_iter(people);
-            people.sort_by(|a, b| (a.2.min(GUEST), &a.1).cmp(&(b.2.min(GUEST), &b.1)));
-            let unnamed = sheet.map_or(0, |it| it.length as usize - it.lines.len());
-            // Only its own answer here shows that somebody's card is for this channel.
-            let may_have_card = |(who, answer): (&Who, Answer)| {
-                answer != GUEST && (answer >= Answer::Unattended || best.get(who) < Some(&GUEST))
+        let revoked = BTreeSet::from_iter(roll.revoked.iter().map(Who::of));
+        // An answer is its person's, by whichever call it has come.
+        let mut best = BTreeMap::<Who, (&Name, Answer)>::new();
+        for (who, line) in sheets.values().flat_map(|it| &it.lines) {
+            let known = best.entry(*who).or_insert((&line.name, line.answer));
+            known.1 = known.1.max(line.answer);
+        }
+        best.retain(|who, _| !revoked.contains(who));
+        let outside = sheets.get(&None).into_iter().flat_map(|it| it.lines.keys());
+        let outside = BTreeSet::from_iter(outside.copied());
+
+        let team = |channel: Option<&Channel>, belong: &BTreeSet<Who>, former: &BTreeSet<Who>| {
+            let sheet = channel.and_then(|it| sheets.get(&Some(it.clone())));
+            let lines = sheet.into_iter().flat_map(|it| it.lines.keys());
+            // Until its call has reported, whoever may be in that could have guests beside them.
+            let has_answered = |who: &&Who| {
+                let is_done = best.get(who).is_some_and(|it| it.1 > Answer::Has);
+                outside.contains(who) || is_done && (sheet.is_some() || channel.is_none())
             };
-            let seen = lines().filter(|(who, it)| may_have_card((who, it.answer))).count();
-            let is_listed =
-                |who: &Who| counts(who) && sheet.is_some_and(|it| it.lines.contains_key(who));
-            let assigned = crew.iter().flat_map(|it| &it.assigned).map(Who::of);
-            let cards = crew.map_or(0, |it| it.cards as usize).saturating_sub(seen);
-            let unseen =
-                (cards + assigned.filter(|it| !is_listed(it)).count()).saturating_sub(unnamed);
+            let seen =
+                lines.filter(|it| !former.contains(it)).chain(belong.iter().filter(has_answered));
+            let seen = BTreeMap::from_iter(seen.filter_map(|who| Some((*who, *best.get(who)?))));
+            let people = seen.iter().filter(|it| it.1.1 != Answer::Unattended);
+            let mut people = Vec::from_iter(people.map(|(who, it)| (*who, it.0.clone(), it.1)));
+            people.sort_by(|a, b| (a.2, &a.1).cmp(&(b.2, &b.1)));
+            let unnamed = sheet.map_or(0, |it| it.length as usize - it.lines.len());
+            let unseen = belong.iter().filter(|it| !seen.contains_key(it)).count();
+            let may_lack_some = unseen > 0 || !roll.knows_people;
             let state = match () {
-                _ if sheet.is_none() => TeamState::Silent,
-                _ if unseen > 0 && unnamed == 0 && lines().all(|it| *it.0 == sender) => {
+                _ if sheet.is_none() && seen.is_empty() => TeamState::Silent,
+                _ if may_lack_some && unnamed == 0 && seen.keys().all(|it| *it == sender) => {
                     TeamState::Silent
                 }
-                _ if unnamed > 0 || people.iter().any(|it| it.2 < GUEST) => TeamState::Waiting,
-                _ if unseen > 0 || !roll.is_whole => TeamState::Answered,
+                _ if unnamed > 0 || people.iter().any(|it| !it.2.is_acknowledged()) => {
+                    TeamState::Waiting
+                }
+                _ if may_lack_some => TeamState::Answered,
                 _ => TeamState::Complete,
             };
-            TeamCount { channel: channel.clone(), people, unnamed, unseen, state }
+            let unseen = unseen.saturating_sub(unnamed);
+            TeamCount { channel: channel.cloned(), people, unnamed, unseen, state }
         };
-        let mut counts = Vec::from_iter(channels.into_iter().map(team));
-        counts.sort_by_key(|it| it.state);
-        let listed = BTreeSet::from_iter(counts.iter().flat_map(|it| &it.people).map(|it| it.0));
-        best.retain(|who, _| listed.contains(who));
+
+        let nobody = BTreeSet::new();
+        let all = roll.staffed().filter(|_| to.is_empty());
+        let channels = BTreeSet::from_iter(all.chain(to).chain(sheets.keys().flatten()));
+        let mut teams = Vec::from_iter(channels.into_iter().map(|it| match roll.teams.get(it) {
+            Some(crew) => team(Some(it), &crew.people, &crew.former),
+            None => team(Some(it), &nobody, &nobody),
+        }));
+        let listed = |teams: &[TeamCount]| {
+            BTreeSet::from_iter(teams.iter().flat_map(|it| &it.people).map(|it| it.0))
+        };
+        if to.is_empty() {
+            // Their cards may be newer than the sender's.
+            let posted = listed(&teams);
+            let is_person = |who: &&Who| best.get(who).is_some_and(|it| it.1 != Answer::Unattended);
+            let rest = outside.difference(&posted).filter(is_person).chain(&roll.unposted);
+            let rest = BTreeSet::from_iter(rest.copied().filter(|it| *it != sender));
+            teams.extend((!rest.is_empty()).then(|| team(None, &rest, &nobody)));
+        }
+        teams.sort_by_key(|it| it.state);
+        let listed = listed(&teams);
         Self {
-            listed: best.len() + counts.iter().map(|it| it.unnamed).sum::<usize>(),
-            acknowledged: best.values().filter(|it| it.is_acknowledged()).count(),
-            knows_teams: roll.is_whole,
-            teams: counts,
+            listed: listed.len() + teams.iter().map(|it| it.unnamed).sum::<usize>(),
+            acknowledged: listed.iter().filter(|it| best[it].1.is_acknowledged()).count(),
+            knows_teams: roll.knows_teams,
+            knows_people: roll.knows_people,
+            teams,
         }
     }
 
-    /// Whether everybody with a card for any of its channels has acknowledged it, and every guest.
+    /// Whether everybody whom it is for has acknowledged it, and every guest.
     pub fn is_complete(&self) -> bool {
-        self.knows_teams && self.teams.iter().all(|it| it.state == TeamState::Complete)
+        self.knows_people && self.teams.iter().all(|it| it.state == TeamState::Complete)
     }
 }
-
-/// The least answer that is an acknowledgement.
-const GUEST: Answer = Answer::Acknowledged { has_card: false };

@@ -8,25 +8,26 @@ mod choosing;
 mod fetching;
 mod pen_pal;
 mod reporting;
+mod routing;
 #[cfg(test)]
 mod tests;
 mod window;
+mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use muster_base::{DeviceId, Time, ms, wire};
-use muster_org::OrgId;
+use muster_base::{Time, ms, wire};
+use muster_org::{OrgId, Warrant};
 
-use self::fetching::Fetches;
-use self::pen_pal::{PenPal, Role};
-use crate::letter::{Holding, OrderMessage, OrderWord, ROOM, Thing};
-use crate::{HeldOrder, Order, OrderId, Shelf, Survey, Who};
+use self::fetching::{Fetches, Rank};
+use self::pen_pal::PenPal;
+use self::routing::Course;
+use crate::letter::{OrderMessage, OrderWord, Thing, Way};
+use crate::{Order, OrderId, Shelf, Survey};
 
 /// How often it looks at who is around, and how soon again if a stranger writes or a view has changed.
 const SURVEY: [Duration; 2] = [ms(500), ms(50)];
-/// For how long an order is news.
-const FRESH: Duration = ms(2_000);
 /// Letters go to all neighbours in a second, but at this rate at least, and so many at once.
 const LEAST_RATE: u32 = 100;
 const BURST: u32 = 16;
@@ -48,6 +49,7 @@ pub struct Exchange<L> {
     rounds: (usize, Time),
     /// For each order that stands, the neighbour that is nearest its sender.
     ways: BTreeMap<OrderId, L>,
+    courses: BTreeMap<OrderId, Course>,
     /// Those who may be owed a letter, and when each letter is next repeated.
     owed: BTreeSet<L>,
     repeats: BTreeSet<(Time, L)>,
@@ -56,6 +58,8 @@ pub struct Exchange<L> {
     /// When posts that rest may go on.
     posts_at: Option<Time>,
     came_at: BTreeMap<OrderId, Time>,
+    /// The number of the latest cancel, and when that came.
+    last_cancel: (u64, Time),
     fetches: Fetches<L>,
     /// Numbers letters and epochs.
     counter: u64,
@@ -81,11 +85,13 @@ impl<L> Default for Exchange<L> {
             gatherers,
             rounds,
             ways,
+            courses: BTreeMap::new(),
             owed,
             repeats,
             paced_until,
             posts_at: None,
             came_at,
+            last_cancel: Default::default(),
             fetches,
             counter,
             revision,
@@ -109,7 +115,7 @@ impl<L: Copy + Ord> Exchange<L> {
 
     /// Whether it has had nothing to do with any order, so that nothing else need be called.
     pub fn is_idle(&self, shelf: &Shelf) -> bool {
-        self.around.is_none() && self.inbox.is_empty() && shelf.all().next().is_none()
+        self.around.is_none() && self.inbox.is_empty() && shelf.is_empty()
     }
 
     /// Whether [`Self::survey`] is due.
@@ -122,33 +128,42 @@ impl<L: Copy + Ord> Exchange<L> {
     pub fn survey(&mut self, now: Time, shelf: &mut Shelf, survey: Survey<L>) {
         // Somebody may have answered and left.
         self.gather(shelf);
+        self.drop_watches(now, shelf);
         self.meet(shelf, &survey);
         self.around = Some(survey);
         (self.surveyed_at, self.is_stale, self.is_urgent) = (now, false, false);
         self.choose(now, &shelf.me());
-        self.show(shelf);
+        self.show(now, shelf);
         self.gather(shelf);
-        self.find_ways(shelf, None);
+        self.find_ways(now, shelf, None);
         self.owed.extend(self.chosen.iter().chain(self.ways.values()));
     }
 
     /// Reads what has come, and writes what is due. Voice waits while the network `is_full`.
+    /// `is_out` says whether a signer is revoked, if this device can tell.
     pub fn work(
         &mut self,
         now: Time,
         shelf: &mut Shelf,
-        is_revoked: &dyn Fn(&DeviceId) -> bool,
+        is_out: &dyn Fn(&Warrant) -> Option<bool>,
         is_full: &dyn Fn() -> bool,
     ) {
-        shelf.disown(is_revoked);
+        shelf.disown(is_out);
+        // There may be many, and they matter only when something is said.
+        if !self.inbox.is_empty() || !self.owed.is_empty() || self.revision != shelf.revision() {
+            shelf.disown_cancels(is_out);
+        }
         for (from, message) in std::mem::take(&mut self.inbox) {
-            self.read(now, shelf, from, message, is_revoked, is_full);
+            self.read(now, shelf, from, message, is_out, is_full);
         }
         if std::mem::replace(&mut self.revision, shelf.revision()) != shelf.revision() {
-            self.show(shelf);
-            self.came_at.retain(|id, _| shelf.get(*id).is_some());
-            shelf.live().for_each(|it| _ = self.came_at.entry(it.order.id()).or_insert(now));
-            self.find_ways(shelf, None);
+            self.show(now, shelf);
+            let came_at = |id| (id, self.came_at.get(&id).copied().unwrap_or(now));
+            self.came_at = shelf.live().map(|it| came_at(it.order.id())).collect();
+            if self.last_cancel.0 != shelf.ledger().latest() {
+                self.last_cancel = (shelf.ledger().latest(), now);
+            }
+            self.find_ways(now, shelf, None);
             self.owed.extend(&self.chosen);
             self.is_stale = true;
         }
@@ -196,10 +211,13 @@ impl<L: Copy + Ord> Exchange<L> {
         Duration::from_secs(1) / LEAST_RATE.max(self.pals.len() as u32)
     }
 
-    fn show(&self, shelf: &mut Shelf) {
+    fn show(&self, now: Time, shelf: &mut Shelf) {
         let Some(Survey { teams, posted, .. }) = &self.around else { return };
         let channels = || teams.iter().filter_map(|it| it.channel.as_ref()).chain(posted);
-        shelf.show(|order| order.to.is_empty() || channels().any(|it| order.is_for(it)));
+        shelf.show(|it| {
+            (it.to.is_empty() || channels().any(|of| it.is_for(of)))
+                && self.fetches.is_next(now, it)
+        });
     }
 
     fn read(
@@ -208,12 +226,12 @@ impl<L: Copy + Ord> Exchange<L> {
         shelf: &mut Shelf,
         from: L,
         message: OrderMessage,
-        is_revoked: &dyn Fn(&DeviceId) -> bool,
+        is_out: &dyn Fn(&Warrant) -> Option<bool>,
         is_full: &dyn Fn() -> bool,
     ) {
         let clients = self.around.as_ref().map_or(0, |it| it.clients.len());
         let Some(pal) = self.pals.get_mut(&from) else { return };
-        let (organisation, ours) = (pal.organisation, pal.epoch);
+        let (organisation, ours, is_trusted) = (pal.organisation, pal.epoch, pal.is_trusted);
         if let OrderMessage::Letter { epoch, .. }
         | OrderMessage::Got { epoch, .. }
         | OrderMessage::Enclosure { epoch, .. } = message
@@ -224,19 +242,40 @@ impl<L: Copy + Ord> Exchange<L> {
             }
             self.owed.insert(from);
         }
-        let mut arrived = Vec::new();
+        let theirs = match message {
+            OrderMessage::Letter { cancels, .. } | OrderMessage::Got { cancels, .. } => {
+                Some(cancels)
+            }
+            _ => None,
+        };
+        let (mut arrived, mut got) = (Vec::new(), None);
         match message {
             OrderMessage::Letter { number, .. } if !pal.is_in_order(number) => {}
             OrderMessage::Letter { number, words, .. }
             | OrderMessage::Enclosure { number, words, .. } => {
-                self.outbox.push_back((from, OrderMessage::Got { epoch: ours, number }));
+                got = Some(number);
                 for word in words {
                     match word {
                         OrderWord::Order(id, bytes) => arrived.push((Thing::Order(id), bytes)),
                         OrderWord::Holds(id, holding) => {
-                            self.fetches.note_source(now, shelf, from, id, holding.has_voice);
+                            let rank = if holding.is_watch { Rank::Watch } else { Rank::Order };
+                            // A watch is of no use without a way to its sender.
+                            if !holding.is_watch || holding.way != Way::None {
+                                self.fetches.note_source(
+                                    now,
+                                    shelf,
+                                    from,
+                                    (id, rank),
+                                    holding.has_voice,
+                                );
+                            }
                             pal.note_holding(id, holding);
+                            shelf.note_held(id);
                         }
+                        OrderWord::Cancels(ids, _) => ids.into_iter().for_each(|id| {
+                            shelf.note_held(id);
+                            self.fetches.note_source(now, shelf, from, (id, Rank::Cancel), false)
+                        }),
                         OrderWord::Lines(id, lines) if holds_for(shelf, id, organisation) => {
                             pal.depends = true;
                             shelf.count(id, |tally| tally.merge(lines));
@@ -253,11 +292,12 @@ impl<L: Copy + Ord> Exchange<L> {
                     }
                 }
                 self.chosen.extend(pal.depends.then_some(from));
-                self.find_ways(shelf, Some(from));
+                self.find_ways(now, shelf, Some(from));
             }
             OrderMessage::Got { number, .. } => {
                 let (sent_at, words) = pal.confirm(now, number);
                 for word in words {
+                    shelf.note_taken(&word);
                     let (OrderWord::Lines(id, _) | OrderWord::Posts(id, _)) = word else {
                         continue;
                     };
@@ -271,11 +311,15 @@ impl<L: Copy + Ord> Exchange<L> {
                 }
                 self.enclose(now, shelf, from, is_full);
             }
+            OrderMessage::Want(..) if !is_trusted => {}
             OrderMessage::Want(thing, index) if holds_for(shelf, thing.id(), organisation) => {
                 let piece = self.fetches.serve(now, shelf, (thing, index), clients, is_full);
                 self.outbox.extend(piece.map(|piece| (from, piece)));
             }
-            OrderMessage::Want(..) => {}
+            OrderMessage::Want(thing, _) => {
+                self.outbox.push_back((from, OrderMessage::Gone(thing)))
+            }
+            OrderMessage::Gone(thing) => self.fetches.distrust(thing, &from),
             OrderMessage::Piece { thing, index, is_last, bytes } => {
                 let whole = self.fetches.add_piece(now, thing, (index, is_last), &bytes);
                 arrived.extend(whole.map(|bytes| (thing, bytes)));
@@ -284,75 +328,35 @@ impl<L: Copy + Ord> Exchange<L> {
         for (thing, bytes) in arrived {
             let is_taken = match thing {
                 Thing::Order(id) if shelf.wants(id) => Order::read(&bytes, organisation)
-                    .filter(|it| it.id() == id && !is_revoked(&it.sender()))
+                    .filter(|it| it.id() == id && is_out(&it.warrant) != Some(true))
                     .map(|order| shelf.take(order))
                     .is_some(),
                 Thing::Order(_) => true,
                 Thing::Voice(id) => shelf.take_voice(id, &bytes),
             };
-            if !is_taken {
-                self.fetches.distrust(thing, &from);
+            match thing {
+                _ if !is_taken => self.fetches.distrust(thing, &from),
+                Thing::Order(id) => self.fetches.close(id, shelf.get(id).is_none()),
+                Thing::Voice(_) => {}
             }
         }
-    }
-
-    /// Sends the letter that `link` is owed, if any.
-    fn write(&mut self, now: Time, shelf: &mut Shelf, link: L) -> bool {
-        self.pals.entry(link).and_modify(|pal| pal.window.expire(now));
-        let Some(pal) = self.pals.get(&link).filter(|it| it.may_write(now)) else { return false };
-        let (mut words, mut room) = (Vec::new(), ROOM);
-        let ours = || shelf.live().filter(|it| it.order.warrant.organisation == pal.organisation);
-        for held in ours() {
-            let (id, holding) = (held.order.id(), self.holding(shelf, held, link, pal));
-            let is_news = self.came_at.get(&id).is_some_and(|at| now - *at < FRESH)
-                && pal.may_lack(id)
-                // Its many clients would all send it.
-                && (pal.role != Role::Introducer || held.order.sender() == shelf.me());
-            let order = is_news.then(|| OrderWord::Order(id, held.order.signed()));
-            let holds = (!pal.knows(id, &holding)).then_some(OrderWord::Holds(id, holding));
-            for word in holds.into_iter().chain(order) {
-                if let Some(left) = room.checked_sub(wire::encode(&word).len()) {
-                    words.push(word);
-                    room = left;
-                }
+        let cancels = shelf.ledger().print(organisation);
+        let Some(pal) = self.pals.get_mut(&from) else { return };
+        if let Some(number) = got {
+            self.outbox.push_back((from, OrderMessage::Got { epoch: ours, number, cancels }));
+            pal.cancels_said = cancels;
+        }
+        if theirs == Some(cancels) {
+            // Whoever signed the last may be waiting to hear that we have it.
+            if pal.cancels_said == cancels {
+                pal.cancels_told = shelf.ledger().latest();
             }
+            shelf.note_cancels_held(organisation);
         }
-        let mut is_counted_on =
-            self.gatherers.contains(&link) && ours().any(HeldOrder::is_answered);
-        for held in ours().filter(|it| self.ways.get(&it.order.id()) == Some(&link)) {
-            is_counted_on |= !held.tally.teams.is_empty();
-        }
-        words.extend(self.lines(shelf, link, pal.window.words(), &mut room));
-        for id in self.ways.iter().filter(|it| *it.1 == link).map(|it| *it.0) {
-            let Some(held) = shelf.get_mut(id) else { continue };
-            room = room.saturating_sub(size_of::<OrderId>() + 2);
-            let part = held.posts.next_part(now, &mut room);
-            is_counted_on |= !part.is_empty();
-            words.extend((!part.is_empty()).then_some(OrderWord::Posts(id, part)));
-        }
-        let insists = is_counted_on || self.chosen.contains(&link);
-        let Some(pal) = self.pals.get_mut(&link) else { return false };
-        let letter = pal.write(now, &mut self.counter, words, (is_counted_on, insists));
-        let Some((letter, again_at)) = letter else { return false };
-        self.repeats.insert((again_at, link));
-        self.outbox.push_back((link, letter));
-        true
-    }
-
-    fn holding(&self, shelf: &Shelf, held: &HeldOrder, link: L, pal: &PenPal) -> Holding {
-        let mut route = self.route(shelf, held);
-        if route.contains(&Who::of(&pal.device)) {
-            route.clear();
-        }
-        let answer = match pal.role {
-            Role::Seat(team) if self.gatherers.contains(&link) => self.own_answer(held, team),
-            _ => None,
-        };
-        Holding { has_voice: held.voice.is_some(), route, answer }
     }
 }
 
 /// Whether we pass that order on, and it is of this organisation.
 fn holds_for(shelf: &Shelf, id: OrderId, organisation: OrgId) -> bool {
-    shelf.get(id).is_some_and(|it| it.is_live() && it.order.warrant.organisation == organisation)
+    shelf.offer(id).is_some_and(|it| it.warrant.organisation == organisation)
 }

@@ -17,11 +17,14 @@ pub(crate) enum OrderMessage {
     Letter {
         epoch: u64,
         number: u64,
+        /// Stands for all the cancels that its writer passes on. Two who have the same need not list them.
+        cancels: [u8; 8],
         words: Vec<OrderWord>,
     },
     Got {
         epoch: u64,
         number: u64,
+        cancels: [u8; 8],
     },
     /// Asks for one piece.
     Want(Thing, u16),
@@ -38,6 +41,8 @@ pub(crate) enum OrderMessage {
         number: u64,
         words: Vec<OrderWord>,
     },
+    /// What was asked for is not passed on from here, or no longer.
+    Gone(Thing),
 }
 
 /// Whether these words leave little room in their datagram.
@@ -61,12 +66,25 @@ pub(crate) enum OrderWord {
     Lines(OrderId, Lines),
     /// The same for a watch.
     Posts(OrderId, Vec<PostNews>),
+    /// More cancels that the writer holds, and for its own use the number of the last.
+    Cancels(Vec<OrderId>, #[serde(skip)] u64),
+}
+
+/// How a writer's answers get to an order's sender.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Way {
+    #[default]
+    None,
+    ByReader,
+    Other,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Holding {
     pub has_voice: bool,
-    /// The devices from the writer to the order's sender. It is empty if there is no way that avoids the reader.
+    pub is_watch: bool,
+    pub way: Way,
+    /// The devices from the writer to the order's sender, if it offers that route, and so will say when that changes.
     pub route: Vec<Who>,
     /// Only for whoever gathers the answers of the call.
     pub answer: Option<Answer>,

@@ -1,42 +1,49 @@
 //! The orders that one device holds, and what its person has done about them.
 //!
 //! A cancel is passed on as an order is, so that a newcomer is not alarmed by somebody who has missed it.
-//! Each names its sender's cancels before it, and all that those name. So one for each sender is enough to pass on,
-//! and a revocation takes no other's with it.
+//! Those are kept apart, and nothing is ever refused for want of room.
 
+mod cancels;
+mod page;
 mod saving;
+#[cfg(test)]
+mod tests;
+mod unsent;
 mod watching;
+mod writing;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use muster_base::DeviceId;
-use muster_org::{Card, Right};
+use muster_org::Warrant;
 use serde::{Deserialize, Serialize};
 
+use self::cancels::Cancels;
+pub use self::page::PAGE_VERSION;
 use self::saving::Saving;
-use crate::order::{MAX_ENDED, MAX_STANDING, OrderContent, hash_of_voice};
-use crate::{Draft, MAX_VOICE, Order, OrderError, OrderId, Posts, Tally};
+use crate::order::hash_of_voice;
+use crate::serials::Serial;
+use crate::{Order, OrderId, Posts, Tally};
 
-/// The most that are passed on, with the cancels. Senders who cannot hear each other may pass [`MAX_STANDING`] between them.
-const MAX_LIVE: usize = 256;
-/// How many that are not passed on are kept whole, and how many ids are remembered as over.
+/// How many that are not passed on are kept whole.
 const MAX_PAST: usize = 32;
-const MAX_OVER: usize = 4_096;
 
 /// One device's orders.
 pub struct Shelf {
     me: DeviceId,
-    /// In the order in which they came.
+    /// In the order in which they were given, or else in which they came.
     held: Vec<HeldOrder>,
-    over: VecDeque<OrderId>,
+    cancels: Cancels,
+    /// That of its next order, once it has given one in this life.
+    next_serial: Option<Serial>,
     news: VecDeque<OrderNews>,
     saving: Saving,
     /// Rises with each change that a neighbour might be told of.
     revision: u64,
 }
 
-/// An order or a cancel, and how it stands here.
+/// An order or a watch, and how it stands here.
 #[derive(Serialize, Deserialize)]
 pub struct HeldOrder {
     /// It.
@@ -51,6 +58,8 @@ pub struct HeldOrder {
     pub is_cleared: bool,
     /// Whether its sender is revoked. It is not passed on then, but only its cancel or the person takes it down.
     pub is_disowned: bool,
+    /// Whether no other device is known to have it, if it is this one's, or else to have its acknowledgement.
+    pub is_unsent: bool,
     /// What has cancelled or replaced it.
     pub ended_by: Option<Arc<Order>>,
     /// At its sender, all that is known of who has it. Elsewhere, what is on its way there.
@@ -103,11 +112,11 @@ impl HeldOrder {
 impl Shelf {
     /// The empty shelf of this device.
     pub fn new(me: DeviceId) -> Self {
-        let (held, over, news, saving, revision) = Default::default();
-        Self { me, held, over, news, saving, revision }
+        let (held, cancels, next_serial, news, saving, revision) = Default::default();
+        Self { me, held, cancels, next_serial, news, saving, revision }
     }
 
-    /// All that it holds, in the order in which they came.
+    /// Its orders and watches, oldest first.
     pub fn all(&self) -> impl DoubleEndedIterator<Item = &HeldOrder> + Clone {
         self.held.iter()
     }
@@ -117,45 +126,20 @@ impl Shelf {
         self.held.iter().find(|it| it.order.id() == id)
     }
 
-    /// Signs an order or a cancel. `salt` is random.
-    pub fn write(
-        &mut self,
-        card: &Card,
-        draft: Draft,
-        salt: [u8; 8],
-    ) -> Result<Arc<Order>, OrderError> {
-        let warrant = card.warrant().filter(|_| card.may(Right::Orders));
-        let warrant = warrant.ok_or(OrderError::NoRight)?.clone();
-        let Draft { text, to, voice, ends, source, stamp } = draft;
-        let is_ours = |it: &&HeldOrder| it.order.warrant.organisation == card.organisation();
-        let ended = ends.map(|id| self.get(id).filter(is_ours).ok_or(OrderError::NoSuchOrder));
-        let live = self.all().rev().filter(|it| it.is_live()).filter(is_ours);
-        let others = live.clone().filter(|it| it.stands() && Some(it.order.id()) != ends).count();
-        if text.is_some() && others >= MAX_STANDING {
-            return Err(OrderError::TooMany);
-        } else if voice.as_ref().is_some_and(|it| it.len() > MAX_VOICE) {
-            return Err(OrderError::TooLong);
-        }
-        let is_cancel = text.is_none() && ends.is_some();
-        let cancels = live.filter(|it| {
-            is_cancel && !it.stands() && it.order.watch.is_none() && it.order.sender() == self.me
-        });
-        let papers = Vec::from_iter(ended.transpose()?.into_iter().chain(cancels));
-        let inherited = papers.iter().flat_map(|it| it.order.ends.iter().copied());
-        let ends = papers.iter().map(|it| it.order.id()).chain(inherited).take(MAX_ENDED).collect();
-        let hash = voice.as_deref().map(hash_of_voice);
-        let content =
-            OrderContent { warrant, stamp, salt, text, watch: None, to, voice: hash, ends, source };
-        let order = self.take(Order::sign(card.identity(), content)?);
-        voice.inspect(|voice| _ = self.take_voice(order.id(), voice));
-        self.show(|it| it.id() == order.id());
-        Ok(order)
+    /// The cancels that it holds, with those that replacements carry.
+    pub fn cancels(&self) -> impl Iterator<Item = &Arc<Order>> {
+        self.cancels.papers()
+    }
+
+    /// Whether it holds nothing at all.
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty() && self.cancels().next().is_none()
     }
 
     /// The person has acknowledged it. False if it did not wait for that.
     pub fn acknowledge(&mut self, id: OrderId) -> bool {
         let Some(held) = self.get_mut(id).filter(|it| it.is_waiting()) else { return false };
-        held.is_acknowledged = true;
+        (held.is_acknowledged, held.is_unsent) = (true, true);
         let news = OrderNews::Acknowledged(held.order.clone());
         self.note_change(Some(news));
         true
@@ -186,42 +170,80 @@ impl Shelf {
         self.held.iter().filter(|it| it.is_live())
     }
 
-    pub(crate) fn wants(&self, id: OrderId) -> bool {
-        self.get(id).is_none() && !self.over.contains(&id) && self.live().count() < MAX_LIVE
+    pub(crate) fn ledger(&self) -> &Cancels {
+        &self.cancels
     }
 
-    /// Takes one that it [wants](Self::wants).
+    /// That paper, if it is passed on.
+    pub(crate) fn offer(&self, id: OrderId) -> Option<&Arc<Order>> {
+        self.get(id).filter(|it| it.is_live()).map(|it| &it.order).or(self.cancels.offer(id))
+    }
+
+    pub(crate) fn wants(&self, id: OrderId) -> bool {
+        self.get(id).is_none() && !self.cancels.has(id)
+    }
+
+    /// Takes one that it [wants](Self::wants). It may turn out to be over.
     pub(crate) fn take(&mut self, order: Order) -> Arc<Order> {
         let order = Arc::new(order);
-        let is_ended =
-            |it: &&mut HeldOrder| it.ended_by.is_none() && order.ends.contains(&it.order.id());
-        for held in self.held.iter_mut().filter(is_ended) {
-            (held.ended_by, held.voice) = (Some(order.clone()), None);
-            held.is_cleared |= held.order.sender() == self.me && order.sender() == self.me;
-            let news = OrderNews::Over(held.order.clone(), order.clone());
+        let end = self.cancels.end_of(&order).map(|(paper, is_void)| (paper.clone(), is_void));
+        let mut is_news = self.take_ends(&order, end.is_none());
+        // What only a revoked card has ended is kept, so that it can be cancelled again.
+        if !order.is_cancel() && end.as_ref().is_none_or(|(_, is_void)| *is_void) {
+            let is_later = |it: &HeldOrder| it.order.follows().contains(&order.id());
+            let at = self.held.iter().position(is_later).filter(|_| end.is_none());
+            let held = HeldOrder {
+                order: order.clone(),
+                voice: None,
+                is_shown: false,
+                is_acknowledged: order.sender() == self.me,
+                // A device that is given its own watch back has not been asked to watch.
+                is_cleared: order.watch.is_some() && order.sender() == self.me,
+                is_disowned: false,
+                is_unsent: false,
+                ended_by: end.map(|(paper, _)| paper),
+                tally: Tally::default(),
+                posts: Posts::default(),
+            };
+            self.held.insert(at.unwrap_or(self.held.len()), held);
+            is_news = true;
+        }
+        if is_news {
+            self.release_cancels();
+            let is_past =
+                |it: &HeldOrder| !it.is_live() && (!it.stands() || !it.is_shown || it.is_cleared);
+            let spare = self.held.iter().filter(|it| is_past(it)).count().saturating_sub(MAX_PAST);
+            self.held.extract_if(.., |it| is_past(it)).take(spare).for_each(drop);
+            self.note_change(None);
+        }
+        order
+    }
+
+    /// Ends what `paper` says is over, and remembers that. True if any of it is news.
+    fn take_ends(&mut self, paper: &Arc<Order>, is_good: bool) -> bool {
+        let carried = paper.as_cancel().map(Arc::new);
+        let is_news = match &carried {
+            Some(cancel) => self.cancels.insert(cancel.clone(), Some(paper.id())),
+            None if paper.is_cancel() => self.cancels.insert(paper.clone(), None),
+            None => {
+                self.cancels.inherited.extend(&paper.ends);
+                !paper.ends.is_empty()
+            }
+        };
+        for held in self.held.iter_mut().filter(|it| it.stands() && paper.is_end_of(&it.order)) {
+            let is_replaced = is_good && paper.succeeds(&held.order);
+            let end = carried.as_ref().filter(|_| !is_replaced).unwrap_or(paper);
+            (held.ended_by, held.voice) = (Some(end.clone()), None);
+            held.is_cleared |= held.order.sender() == self.me && end.sender() == self.me;
+            let news = OrderNews::Over(held.order.clone(), end.clone());
             self.news.extend(held.is_shown.then_some(news));
         }
-        let fresh = Vec::from_iter(order.ends.iter().filter(|it| !self.over.contains(it)));
-        self.over.extend(fresh);
-        self.over.drain(..self.over.len().saturating_sub(MAX_OVER));
-        self.held.push(HeldOrder {
-            order: order.clone(),
-            voice: None,
-            is_shown: false,
-            is_acknowledged: order.sender() == self.me,
-            // A device that is given its own watch back has not been asked to watch.
-            is_cleared: order.watch.is_some() && order.sender() == self.me,
-            is_disowned: false,
-            ended_by: None,
-            tally: Tally::default(),
-            posts: Posts::default(),
-        });
-        let is_past =
-            |it: &HeldOrder| !it.is_live() && (!it.stands() || !it.is_shown || it.is_cleared);
-        let spare = self.held.iter().filter(|it| is_past(it)).count().saturating_sub(MAX_PAST);
-        self.held.extract_if(.., |it| is_past(it)).take(spare).for_each(drop);
-        self.note_change(None);
-        order
+        is_news
+    }
+
+    fn release_cancels(&mut self) {
+        let stands = |id| self.held.iter().any(|it| it.order.id() == id && it.stands());
+        self.cancels.release(stands);
     }
 
     /// False if it is not the voice of that order.
@@ -244,18 +266,30 @@ impl Shelf {
         while let Some(held) = self.held.iter_mut().find(is_due) {
             held.is_shown = true;
             let order = held.order.clone();
-            let replaced = self.held.iter_mut().filter(|it| order.ends.contains(&it.order.id()));
-            replaced.for_each(|it| it.is_cleared = true);
+            let over = self.held.iter_mut().filter(|it| !it.stands());
+            over.filter(|it| order.succeeds(&it.order)).for_each(|it| it.is_cleared = true);
             self.note_change(Some(OrderNews::Came(order)));
         }
     }
 
-    pub(crate) fn disown(&mut self, is_revoked: impl Fn(&DeviceId) -> bool) {
-        let is_due = |it: &&mut HeldOrder| it.is_live() && is_revoked(&it.order.sender());
+    /// Follows the standing of those who have signed its orders and watches, as far as `is_out` can tell that.
+    pub(crate) fn disown(&mut self, is_out: impl Fn(&Warrant) -> Option<bool>) {
+        let is_due = |it: &&mut HeldOrder| {
+            it.ended_by.is_none() && is_out(&it.order.warrant) == Some(!it.is_disowned)
+        };
         while let Some(held) = self.held.iter_mut().find(is_due) {
-            (held.is_disowned, held.is_cleared) = (true, false);
-            let news = held.is_shown.then(|| OrderNews::Disowned(held.order.clone()));
+            held.is_disowned = !held.is_disowned;
+            held.is_cleared &= held.order.watch.is_some();
+            let is_told = held.is_shown && held.is_disowned;
+            let news = is_told.then(|| OrderNews::Disowned(held.order.clone()));
             self.note_change(news);
+        }
+    }
+
+    /// The same for its cancels.
+    pub(crate) fn disown_cancels(&mut self, is_out: impl Fn(&Warrant) -> Option<bool>) {
+        if self.cancels.disown(is_out) {
+            self.note_change(None);
         }
     }
 

@@ -13,8 +13,8 @@ pub struct Survey<L> {
     pub clients: Vec<Neighbour<L>>,
     /// The channels that it is on, as deputies have left them.
     pub posted: Vec<(OrgId, Channel)>,
-    /// Those that the office has put it on.
-    pub carded: Vec<(OrgId, Channel)>,
+    /// What its person calls themselves.
+    pub name: Name,
     /// Whether anybody is there to acknowledge.
     pub is_person: bool,
 }
@@ -52,4 +52,6 @@ pub struct Neighbour<L> {
     pub organisation: OrgId,
     /// False if it is known to be out of touch.
     pub is_present: bool,
+    /// False in a call that waits for a press. It is answered there, and given no paper.
+    pub is_trusted: bool,
 }

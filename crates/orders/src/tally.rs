@@ -5,19 +5,14 @@
 //! finds that all in a team have acknowledged has not merely yet to hear of the others.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
 use muster_base::{DeviceId, Name};
-use muster_org::Channel;
+use muster_org::{Channel, Who};
 use serde::{Deserialize, Serialize};
 
 /// About how many bytes a line takes beside its name, and a team beside its channel's.
 const LINE: usize = 12;
 const TEAM: usize = 16;
-
-/// How a device's id begins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Who([u8; 8]);
 
 /// How far somebody has got with an order. Only its own device ever says more than the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,19 +21,17 @@ pub enum Answer {
     Lacks,
     /// Its device has it.
     Has,
-    /// So has a recorder or a gateway with a card for that channel, which has nobody to acknowledge it.
+    /// So has a recorder or a gateway, which has nobody to acknowledge it.
     Unattended,
     /// Its person has acknowledged it.
-    Acknowledged {
-        /// Whether the office has put them on that channel.
-        has_card: bool,
-    },
+    Acknowledged,
 }
 
 /// The answers to one order.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Tally {
-    pub(crate) teams: BTreeMap<Channel, Sheet>,
+    /// Whoever is in no call that the order is for gives their own line, under no channel.
+    pub(crate) teams: BTreeMap<Option<Channel>, Sheet>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -60,7 +53,7 @@ pub(crate) struct Line {
 /// Some lines of one team. A name goes only with the first word of somebody.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lines {
-    pub channel: Channel,
+    pub channel: Option<Channel>,
     pub length: u32,
     pub lines: Vec<(Who, Answer, Option<Name>)>,
 }
@@ -68,7 +61,12 @@ pub(crate) struct Lines {
 impl Tally {
     /// Whether it has any line of that channel.
     pub fn has_heard_from(&self, channel: &Channel) -> bool {
-        self.teams.contains_key(channel)
+        self.teams.contains_key(&Some(channel.clone()))
+    }
+
+    pub(crate) fn has_reached_any_but(&self, device: &DeviceId) -> bool {
+        let mut lines = self.teams.values().flat_map(|it| &it.lines);
+        lines.any(|(who, line)| *who != Who::of(device) && line.answer > Answer::Lacks)
     }
 
     /// True if any of it was news.
@@ -93,14 +91,15 @@ impl Tally {
     pub(crate) fn next_part(
         &self,
         room: &mut usize,
-        on_the_way: &BTreeSet<&Channel>,
+        on_the_way: &BTreeSet<&Option<Channel>>,
     ) -> Vec<Lines> {
         let mut part = Vec::new();
         for (channel, sheet) in self.teams.iter().filter(|it| !on_the_way.contains(it.0)) {
             let due = sheet.lines.iter().filter(|(_, line)| line.handed != Some(line.answer));
             let mut due = Vec::from_iter(due);
             due.sort_by_key(|(_, line)| line.answer);
-            let (mut lines, mut size) = (Vec::new(), TEAM + channel.name().as_str().len());
+            let name = channel.as_ref().map_or(0, |it| it.name().as_str().len());
+            let (mut lines, mut size) = (Vec::new(), TEAM + name);
             for (who, line) in &due {
                 let name = line.handed.is_none().then(|| line.name.clone());
                 size += LINE + name.as_ref().map_or(0, |it| it.as_str().len());
@@ -136,20 +135,7 @@ impl Tally {
 impl Answer {
     /// Whether a person has acknowledged it.
     pub fn is_acknowledged(self) -> bool {
-        matches!(self, Self::Acknowledged { .. })
-    }
-}
-
-impl Who {
-    /// That of this device.
-    pub fn of(device: &DeviceId) -> Self {
-        Self(*device.0.first_chunk().expect("a device id is longer"))
-    }
-}
-
-impl fmt::Display for Who {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{:016x}", u64::from_be_bytes(self.0)))
+        self == Self::Acknowledged
     }
 }
 
@@ -161,7 +147,7 @@ mod tests {
 
     #[test]
     fn no_part_of_a_tally_reads_as_all_acknowledged_unless_the_whole_did() {
-        let answers = [Answer::Lacks, Answer::Has, Answer::Acknowledged { has_card: true }];
+        let answers = [Answer::Lacks, Answer::Has, Answer::Acknowledged];
         for seed in 0..50 {
             let mut random = Random::from_seed([seed; 32]);
             let (mut near, mut far) = (Tally::default(), Tally::default());
@@ -172,9 +158,9 @@ mod tests {
             for round in 0..200 {
                 let line = |who: u8| {
                     let answer = answers[(random.below(40) + round.min(80)) / 40];
-                    (Who([who; 8]), answer, Some("Somebody".parse().unwrap()))
+                    (Who::of(&DeviceId([who; 32])), answer, Some("Somebody".parse().unwrap()))
                 };
-                let (channel, lines) = ("MED".parse().unwrap(), (0..60).map(line).collect());
+                let (channel, lines) = ("MED".parse().ok(), (0..60).map(line).collect());
                 near.merge(Lines { channel, length: 0, lines });
                 let part = near.next_part(&mut 200, &BTreeSet::new());
                 assert!(wire::encode(&part).len() <= 200);

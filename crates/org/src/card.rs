@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::kit::{Kit, wrapping_key};
+use crate::teams::HeadCounts;
 use crate::{
     Channel, Credential, Deed, Notice, OrgId, PaperError, Pass, Reading, Right, Rights, Secret,
     Teams, Warrant, armour,
@@ -16,7 +17,8 @@ use crate::{
 
 const KIND: &str = "card";
 const WARRANT: &str = "warrant";
-const TEAMS: &str = "teams";
+const TEAMS: &str = "list";
+const HEAD_COUNTS: &str = "teams";
 const WRAPPING: &str = "wrapping";
 const KIT: &str = "kit";
 
@@ -28,6 +30,7 @@ pub struct Card {
     identity: Identity,
     warrant: Option<Arc<Warrant>>,
     teams: Option<Arc<Teams>>,
+    head_counts: Option<Arc<HeadCounts>>,
     kit: Option<Arc<Kit>>,
     /// A walk-in's, which any deputy can work out.
     wrapping_key: Option<Secret>,
@@ -55,6 +58,7 @@ impl Card {
             identity,
             warrant: None,
             teams: None,
+            head_counts: None,
             kit: None,
             wrapping_key: None,
             working: None,
@@ -150,6 +154,15 @@ impl Card {
         self.teams.as_deref()
     }
 
+    /// Whether it has those, or the head counts of an earlier release.
+    pub fn has_teams(&self) -> bool {
+        self.teams.is_some() || self.head_counts.is_some()
+    }
+
+    pub(crate) fn head_counts(&self) -> Option<&HeadCounts> {
+        self.head_counts.as_deref()
+    }
+
     /// The device's key.
     pub fn identity(&self) -> &Identity {
         &self.identity
@@ -207,7 +220,9 @@ impl Card {
 
     /// The card as one word of text.
     pub fn text(&self) -> Zeroizing<String> {
-        let teams = self.teams().map(|it| armour::write(TEAMS, it)).unwrap_or_default();
+        let teams = self.teams().map(|it| armour::write(TEAMS, it));
+        let heads = || self.head_counts().map(|it| armour::write(HEAD_COUNTS, it));
+        let teams = teams.or_else(heads).unwrap_or_default();
         let kit = self.kit().map(|it| armour::write(KIT, it)).unwrap_or_default();
         let key =
             self.wrapping_key.as_ref().map(|it| armour::write(WRAPPING, it)).unwrap_or_default();
@@ -230,6 +245,7 @@ impl FromStr for Card {
         let content: CardContent = letters.read(KIND)?;
         let warrant: Option<Warrant> = letters.read_if_there(WARRANT)?;
         let teams = letters.read_if_there(TEAMS)?;
+        let head_counts = letters.read_if_there(HEAD_COUNTS)?.map(Arc::new);
         let kit: Option<Kit> = letters.read_if_there(KIT)?;
         let key = letters.read_if_there(WRAPPING)?;
         let (identity, credential) = (Identity::from_seed(&content.seed), &content.credential);
@@ -241,7 +257,7 @@ impl FromStr for Card {
                 .all(|it| it.device == credential.device && it.is_from(credential.organisation));
         sound
             .then(|| {
-                Self::new(content, identity)
+                Self { head_counts, ..Self::new(content, identity) }
                     .with(warrant, teams)
                     .with_kit(kit)
                     .with_wrapping_key(key)

@@ -19,6 +19,7 @@ mod plan;
 mod register;
 mod roll;
 mod secret;
+mod teams;
 mod walk_in;
 mod warrant;
 
@@ -40,8 +41,9 @@ pub use plan::{
 pub use register::{Register, RegisterFull};
 pub use roll::{Crew, Roll};
 pub use secret::Secret;
+pub use teams::{Teams, Who};
 pub use walk_in::{CardOffer, WalkInCode};
-pub use warrant::{Right, Rights, Teams, UnknownRight, Warrant};
+pub use warrant::{Right, Rights, UnknownRight, Warrant};
 
 /// An organisation: the public half of its key. Two of one name are still two.
 pub type OrgId = muster_base::DeviceId;

@@ -2,19 +2,15 @@
 //!
 //! A warrant is a paper of its own that follows the card, so a release that knows of none still reads that card.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use muster_base::{DeviceId, Identity, Name, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Entry, OrgId};
+use crate::{Entry, OrgId};
 
 const PURPOSE: &str = "muster warrant";
-
-/// The organisation's channels, each with how many cards open it.
-pub type Teams = BTreeMap<Channel, u32>;
 
 /// One thing that a warrant can allow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -154,7 +154,8 @@ fn a_backup_with_any_bit_flipped_is_refused_or_whole() {
 #[test]
 fn a_warrant_follows_its_own_card_and_leaves_that_as_it_was() {
     let (office, rights) = (authority(1), "Orders; watch".parse().unwrap());
-    let (plain, teams) = (office.card(&ann(), 0), Teams::from([("LOG".parse().unwrap(), 3)]));
+    let plain = office.card(&ann(), 0);
+    let teams = Teams::from_iter([&**plain.credential()]);
     let card = office.warrant(plain.clone(), rights, &teams);
     assert!(card.text().starts_with(&*plain.text()) && plain.warrant().is_none());
     let [whole, scanned] = [card.text(), card.short_text()].map(|it| it.parse::<Card>().unwrap());

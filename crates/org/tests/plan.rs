@@ -242,9 +242,16 @@ fn head_counts_follow_the_moves() {
     it.sign(0, &mut plan, place(3, &["DIV C"], &["A"]));
     it.sign(0, &mut plan, place(4, &["DIV C", "A"], &["B"]));
     it.sign(0, &mut plan, place(5, &["B"], &[]));
-    let office = channels(&["A", "B"]).into_iter().zip([7, 2]).collect();
-    let roll = |plan: &Plan| Roll::new(Some(&office), plan.read(&Notices::default()));
-    let counts = |plan: &Plan| Vec::from_iter(roll(plan).teams.values().map(|it| it.size()));
+    let others = ["X", "Y"].map(|it| it.parse::<muster_base::Name>().unwrap()).map(|name| {
+        it.office.card(&Person { callsign: name.clone(), name, channels: channels(&["B"]) }, 0)
+    });
+    let teams = it.cards.iter().chain(&others).map(|it| &**it.credential()).collect();
+    let card = it.office.warrant(it.cards[0].clone(), "orders".parse().unwrap(), &teams);
+    let roll = |plan: &Plan| Roll::new(Some(&card), plan.read(&Notices::default()));
+    let counts = |plan: &Plan| {
+        let roll = roll(plan);
+        Vec::from_iter(roll.staffed().map(|it| roll.size(it).unwrap()))
+    };
     assert_eq!(counts(&plan), [6, 3, 2]);
     it.sign(0, &mut plan, PlanEdit::Close(vec![]));
     assert_eq!(counts(&plan), [7, 2]);

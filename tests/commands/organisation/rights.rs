@@ -27,7 +27,8 @@ fn rights_are_given_by_the_roster_and_last_until_a_revocation() {
     assert_eq!(init("A1")["rights"], json!(["orders", "watch"]));
     assert_eq!((&init("A1")["device"], &init("B1")["rights"]), (&plain["device"], &json!(null)));
     let card: Card = fs::read_to_string(office.card("A1")).unwrap().parse().unwrap();
-    assert_eq!(json!(card.teams()), json!({"CMD": 2, "MED": 1}));
+    let sizes = card.teams().unwrap().channels.iter().map(|(it, people)| (it, people.len()));
+    assert_eq!(json!(std::collections::BTreeMap::from_iter(sizes)), json!({"CMD": 2, "MED": 1}));
     assert_eq!(office.enrol(roster("watch;orders"))["unchanged"], 2);
 
     for _ in 0..2 {

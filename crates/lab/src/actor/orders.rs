@@ -44,21 +44,25 @@ impl<S: Sink> Actor<S> {
         let standing = peer.orders().all().rfind(|it| it.stands()).map(|it| it.order.id());
         let (draft, only) = match errand {
             OrderErrand::Acknowledge => return self.acknowledge_orders(now, peer),
-            OrderErrand::Cancel => (Draft { ends: standing, ..Draft::default() }, None),
+            OrderErrand::Cancel => {
+                (Draft { ends: Vec::from_iter(standing), ..Draft::default() }, None)
+            }
             OrderErrand::Give { only, has_voice, replaces } => {
                 let draft = Draft {
                     text: Some("Evacuate now, by the north bridge. Meet at the school.".into()),
                     to: only.into_iter().map(cards::channel).collect(),
                     voice: has_voice.then(|| vec![7; MAX_VOICE]),
-                    ends: standing.filter(|_| replaces),
+                    ends: Vec::from_iter(standing.filter(|_| replaces)),
                     ..Draft::default()
                 };
                 (draft, only)
             }
         };
-        let ends = draft.ends;
+        let ends = draft.ends.first().copied();
         if let Ok(order) = peer.write_order(draft) {
-            self.recorder.order(now, order.id(), OrderMemo::Wrote { only, ends });
+            for id in [order.id()].into_iter().chain(order.as_cancel().map(|it| it.id())) {
+                self.recorder.order(now, id, OrderMemo::Wrote { only, ends });
+            }
         }
     }
 
@@ -84,7 +88,8 @@ impl<S: Sink> Actor<S> {
 
     /// Records each order that the device has come to hold, and what has changed in the counts.
     pub(super) fn watch_orders(&mut self, now: Time, peer: &Peer) {
-        for id in peer.orders().all().map(|it| it.order.id()) {
+        let papers = peer.orders().all().map(|it| &it.order).chain(peer.orders().cancels());
+        for id in papers.map(|it| it.id()) {
             if !self.counts.held.contains(&id) {
                 self.counts.held.push(id);
                 self.recorder.order(now, id, OrderMemo::Held);
@@ -102,12 +107,12 @@ impl<S: Sink> Actor<S> {
         let count = OrderCount::of(held, peer.roll());
         let id = held.order.id();
         for team in &count.teams {
-            let call = cards::call_of(&team.channel);
+            let Some(call) = team.channel.as_ref().map(cards::call_of) else { continue };
             for (who, _, answer) in &team.people {
                 let reply = match answer {
                     Answer::Lacks => Reply::Lacks,
                     Answer::Has | Answer::Unattended => Reply::Has,
-                    Answer::Acknowledged { .. } => Reply::Acknowledged,
+                    Answer::Acknowledged => Reply::Acknowledged,
                 };
                 if self.counts.replies.insert((id, call, *who), reply) != Some(reply) {
                     self.recorder.order(now, id, OrderMemo::Counted(call, digits(who), reply));

@@ -258,8 +258,7 @@ impl Director {
             screens: self.scenario.screens,
             disk: person.disk,
             channels: person.channels.clone(),
-            teams: (self.scenario.dispatchers.contains(peer))
-                .then(|| self.log.teams.iter().map(|it| it.len() as u32).collect()),
+            teams: (self.scenario.dispatchers.contains(peer)).then(|| self.log.teams.clone()),
             carries: self.scenario.carrier == Some(peer),
             site: (self.scenario.radio_of(peer))
                 .map(|on| &self.scenario.radios[on])

@@ -44,3 +44,24 @@ fn texts_from_either_side_of_a_join_share_no_envelope() {
     assert_eq!([0, 7].map(|peer| notes(&mut call, peer, call_id)), [2, 1]);
     call.finish();
 }
+
+#[test]
+fn an_unverified_guest_gets_an_order_and_gives_none_until_a_press() {
+    let mut call = Incident::from_scenario(
+        "peers = 5\ndispatchers = 0\ncall = [{ name = 'ops', members = '0-3', channel = true }]",
+    );
+    let ticket = call.advance(1_000).invite(3);
+    call.make("2-3", "kill")
+        .advance(8_000)
+        .make("0", "regroup")
+        .advance(3_000)
+        .make("1", "regroup");
+    call.becomes_call_of("0-1", 5_000).join("4", &ticket);
+    call.within(10_000, |it| it.hears(4, 1));
+    let holds =
+        |call: &mut Incident, who| call.operate(who, |it, _| it.orders().all().count() == 1);
+    call.split(&["0,4", "1"]).make("0", "order").within(1_000, |it| holds(it, 4));
+    call.make("0", "kill").advance(200).heal();
+    assert!(!holds(call.advance(5_000), 1));
+    call.press("4").within(3_000, |it| holds(it, 1));
+}

@@ -60,7 +60,9 @@ impl Peer {
         let Way::Seat(branch_id, incarnation) = to.way else {
             let introducing = self.introducing.as_deref_mut();
             let sealed = introducing.and_then(|it| it.seal_extra(now, to, extra, &self.notices));
-            return sealed.map(|it| self.actions.push_back(super::Action::Send(it))).is_some();
+            let slices =
+                sealed.map(|it| muster_link::fit_any_path(it).into_iter().map(super::Action::Send));
+            return slices.map(|it| self.actions.extend(it)).is_some();
         };
         let call = self
             .calls
@@ -131,6 +133,6 @@ impl Branch {
 
     fn contact_at(&self, seat: &crate::Seat) -> Option<Contact> {
         let contact = Contact { device: seat.device, way: Way::Seat(self.id(), seat.incarnation) };
-        (self.is_shown() && self.line().reaches(&seat.device)).then_some(contact)
+        (self.is_shown() && self.line().may_answer(&seat.device)).then_some(contact)
     }
 }

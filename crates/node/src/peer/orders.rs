@@ -9,7 +9,7 @@ use muster_orders::{
 };
 
 use super::{Action, Branch, Contact, Peer, Way};
-use crate::{Card, Channel, OrgId};
+use crate::{Card, Channel, OrgId, Warrant};
 
 /// Their kind of optional message.
 pub(super) const KIND: u16 = 1;
@@ -74,12 +74,19 @@ impl Peer {
             self.orders.exchange.handle_change();
         }
         let survey = self.orders.exchange.wants_survey(now).then(|| self.survey(now));
-        let Orders { shelf, exchange, .. } = &mut self.orders;
-        survey.into_iter().for_each(|survey| exchange.survey(now, shelf, survey));
-        // That is for good, so no deputy's word counts: a lost one could end a true order.
-        let is_revoked = |it: &DeviceId| self.notices.revokes(it) || self.warnings.revokes(it);
+        let mut shelf =
+            std::mem::replace(&mut self.orders.shelf, Shelf::new(self.who.identity.device()));
+        let mut exchange = std::mem::take(&mut self.orders.exchange);
+        survey.into_iter().for_each(|survey| exchange.survey(now, &mut shelf, survey));
+        // A guest may have forgotten what it was told, so it never takes a sender back.
+        let ours = self.card().map(Card::organisation);
+        let is_out = |it: &Warrant| match self.out(&it.device) {
+            Some(_) => Some(true),
+            None => (ours == Some(it.organisation)).then_some(false),
+        };
         let is_full = || self.calls.branches().any(|it| !it.links.pace(now, Work::Bulk).is_zero());
-        exchange.work(now, shelf, &is_revoked, &is_full);
+        exchange.work(now, &mut shelf, &is_out, &is_full);
+        (self.orders.shelf, self.orders.exchange) = (shelf, exchange);
         self.drain_shelf(now);
         let mut has_sent = false;
         while let Some((to, bytes)) = self.orders.exchange.poll_message() {
@@ -101,21 +108,24 @@ impl Peer {
         for (link, organisation) in sessions.filter_map(|it| Some((it, card?.organisation()))) {
             let list =
                 if matches!(link.way, Way::Client(_)) { &mut clients } else { &mut introducers };
-            list.push(Neighbour { link, device: link.device, organisation, is_present: true });
+            list.push(Neighbour {
+                link,
+                device: link.device,
+                organisation,
+                is_present: true,
+                is_trusted: true,
+            });
         }
         let calls = self.calls.branches().filter(|it| it.is_shown() && it.membership.is_off_hook());
-        let own = |channels: fn(&Card) -> &[Channel]| {
-            let of = |card: &Card| {
-                Vec::from_iter(channels(card).iter().map(|it| (card.organisation(), it.clone())))
-            };
-            card.map(of).unwrap_or_default()
-        };
+        let posted = card
+            .into_iter()
+            .flat_map(|card| card.channels().iter().map(|it| (card.organisation(), it.clone())));
         Survey {
             teams: calls.map(|call| self.team(now, call)).collect(),
             introducers,
             clients,
-            posted: own(Card::channels),
-            carded: own(|card| &card.credential().channels),
+            posted: posted.collect(),
+            name: self.who.name.clone(),
             is_person: self.who.kind.is_person(),
         }
     }
@@ -136,11 +146,10 @@ impl Peer {
             let organisation =
                 channel.as_ref().map(|it| it.0).or_else(|| ours.filter(|_| is_colleague()))?;
             let is_present = in_reach.binary_search(&link.device).is_ok();
-            Some(Neighbour { link, device: link.device, organisation, is_present })
+            let is_trusted = call.line().reaches(&link.device);
+            Some(Neighbour { link, device: link.device, organisation, is_present, is_trusted })
         };
-        let line = call.line();
-        let seats = call.contacts(me).filter(|it| line.reaches(&it.device)).filter_map(neighbour);
-        let seats = Vec::from_iter(seats);
+        let seats = Vec::from_iter(call.contacts(me).filter_map(neighbour));
         let place = |device: &DeviceId| view.and_then(|it| it.index(device)).unwrap_or(u16::MAX);
         let seniors = seats.partition_point(|it| place(&it.device) < place(&me));
 

@@ -114,9 +114,7 @@ impl Peer {
 
     /// Who is expected on each channel.
     pub fn roll(&self) -> &Roll {
-        self.planning
-            .roll
-            .get_or_init(|| Roll::new(self.card().and_then(|it| it.teams()), self.plan()))
+        self.planning.roll.get_or_init(|| Roll::new(self.card(), self.plan()))
     }
 
     /// What a deputy's device can name, and sign.

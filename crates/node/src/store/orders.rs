@@ -2,12 +2,13 @@
 
 use std::io;
 
+use muster_orders::PAGE_VERSION as VERSION;
+
 use super::format::{self, Unreadable};
 use super::{Disk, Store, StoreError, disk, is_damage};
 use crate::{BranchId, Peer};
 
 const ORDERS: &str = "orders";
-const VERSION: u32 = 1;
 const DAMAGED: &str = "orders.damaged";
 const ID: BranchId = BranchId(*b"muster's orders ");
 
@@ -34,7 +35,9 @@ impl<D: Disk> Store<D> {
             read => read.map_err(|error| StoreError::reading(ORDERS, error))?,
         };
         self.has_lost_orders = match format::parse(ID, VERSION, &bytes) {
-            Ok((_, pages, _)) => !pages.first().is_some_and(|it| peer.orders_mut().restore(it)),
+            Ok((version, pages, _)) => {
+                !pages.first().is_some_and(|it| peer.orders_mut().restore(version, it))
+            }
             Err(Unreadable::Damaged) => true,
             Err(Unreadable::Version(found)) => {
                 return Err(StoreError::Version { file: ORDERS.to_owned(), found });

@@ -8,7 +8,8 @@ use crate::lan::{Lan, card_for};
 const POST: usize = 0;
 
 fn dispatcher(office: &Authority, rights: &str) -> Card {
-    let teams = Teams::from([("MED".parse().unwrap(), 3)]);
+    let team = [1, 2, 3].map(|it| card_for(office, "Ana", &format!("MED-{it}"), &["MED"]));
+    let teams = Teams::from_iter(team.iter().map(|it| &**it.credential()));
     office.warrant(card_for(office, "Post", "P", &[]), rights.parse().unwrap(), &teams)
 }
 
@@ -87,7 +88,7 @@ fn somebody_who_missed_a_cancel_alarms_no_newcomer() {
     // Each later cancel stands for the first.
     let mut last = id;
     for _ in 0..20 {
-        lan.act(POST, |peer, _| peer.write_order(Draft { ends: Some(last), ..Draft::default() }))
+        lan.act(POST, |peer, _| peer.write_order(Draft { ends: vec![last], ..Draft::default() }))
             .unwrap();
         lan.advance(300);
         last = lan.act(POST, |peer, _| peer.write_order(words("Drill"))).unwrap().id();
@@ -96,7 +97,8 @@ fn somebody_who_missed_a_cancel_alarms_no_newcomer() {
     via(&mut lan, newcomer, 1);
     lan.within(10_000, |lan| held(lan, newcomer, last).is_some());
     lan.advance(500);
-    assert_eq!(lan.devices[newcomer].peer.orders().all().count(), 2);
+    let shelf = lan.devices[newcomer].peer.orders();
+    assert_eq!((shelf.all().count(), shelf.cancels().count()), (1, 1));
     lan.unplugged.clear();
     lan.within(15_000, |lan| !held(lan, 3, id).unwrap().stands());
     lan.advance(3_000);
@@ -149,4 +151,15 @@ fn a_watcher_who_was_long_away_gets_a_summary_that_has_not_changed() {
         assert!(!is_watched(&lan));
         lan.unplugged.clear();
     }
+}
+
+#[test]
+fn a_long_order_and_its_answers_cross_a_narrow_path_to_an_introducer() {
+    let mut lan = camp(0);
+    lan.widths.extend((1..4).flat_map(|who| [((POST, who), 528), ((who, POST), 528)]));
+    let id = lan.act(POST, |peer, _| peer.write_order(words(&"Ж".repeat(1_000)))).unwrap().id();
+    lan.within(5_000, |lan| {
+        held(lan, POST, id).unwrap().tally.has_heard_from(&"MED".parse().unwrap())
+    });
+    assert!((1..4).all(|who| held(&lan, who, id).is_some()));
 }

@@ -2,7 +2,7 @@
 //! ours, as in Kademlia. Those are few, change little as people come and go, and lead to everybody.
 //! Where some cannot reach others they may not, so all the rest take turns as well.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_base::{DeviceId, Time, ms};
@@ -22,15 +22,18 @@ impl<L: Copy + Ord> Exchange<L> {
             teams.flat_map(|(at, team)| team.seats.iter().map(move |it| (it, Role::Seat(at))));
         let introducers = survey.introducers.iter().map(|it| (it, Role::Introducer));
         let clients = survey.clients.iter().map(|it| (it, Role::Client));
-        let mut links = Vec::new();
+        let live = BTreeSet::from_iter(shelf.live().map(|it| it.order.id()));
+        let open = shelf.all().filter(|it| it.ended_by.is_none()).map(|it| it.order.id());
+        let (open, mut links) = (BTreeSet::from_iter(open), Vec::new());
         for (neighbour, role) in seats.chain(introducers).chain(clients) {
             let pal = self.pals.entry(neighbour.link).or_insert_with(|| {
                 self.counter += 1;
                 PenPal::new(neighbour, role, self.counter)
             });
-            pal.role = role;
+            (pal.role, pal.is_trusted) = (role, neighbour.is_trusted);
             pal.set_present(neighbour.is_present);
-            pal.forget_all_but(|id| shelf.get(id).is_some_and(|it| it.is_live()));
+            pal.keep_told(|id| live.contains(&id));
+            pal.keep_heard(|id| open.contains(&id) || self.fetches.is_open(id));
             links.push(neighbour.link);
         }
         if links.len() < self.pals.len() {

@@ -1,13 +1,13 @@
 //! What one neighbour has said, what it has confirmed, and the one letter that is on its way there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_base::{DeviceId, Time, ms};
 use muster_org::OrgId;
 
 use super::window::{Enclosure, Window};
-use crate::letter::{Holding, OrderMessage, OrderWord, fill_datagram};
+use crate::letter::{Holding, OrderMessage, OrderWord, Way, fill_datagram};
 use crate::{Neighbour, OrderId};
 
 /// The least and the most that the first try of a letter waits for its answer, and the most that any does.
@@ -16,8 +16,6 @@ const PATIENCE: [Duration; 3] = [ms(200), ms(3_000), ms(20_000)];
 const TRIES: u32 = 3;
 /// One that we count on is asked this often whether it is still there.
 const CHECK_EVERY: Duration = ms(20_000);
-/// The most orders that it is remembered to hold. Those that are over are never taken back.
-const MAX_KNOWN: usize = 512;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Role {
@@ -34,13 +32,20 @@ pub(super) struct PenPal {
     pub epoch: u64,
     /// Whether it hands its answers to us.
     pub depends: bool,
+    /// See [`Neighbour::is_trusted`].
+    pub is_trusted: bool,
     is_present: bool,
     /// Its epoch, and the number of its last letter.
     theirs: Option<(u64, u64)>,
-    /// What it holds, latest last.
-    holds: Vec<(OrderId, Holding)>,
+    holds: BTreeMap<OrderId, Holding>,
     /// What it has confirmed of ours. None if a letter may have changed that.
     told: BTreeMap<OrderId, Option<Holding>>,
+    /// The watches that we have let go of, while it may think that we have a way to their senders.
+    pub misled: BTreeSet<OrderId>,
+    /// The number up to which it has been told of our cancels.
+    pub cancels_told: u64,
+    /// What we last gave it to stand for them all.
+    pub cancels_said: [u8; 8],
     flight: Option<Flight>,
     pub window: Window,
     /// The tries since it was last heard.
@@ -58,7 +63,7 @@ struct Flight {
 
 impl PenPal {
     pub fn new<L>(neighbour: &Neighbour<L>, role: Role, epoch: u64) -> Self {
-        let Neighbour { device, organisation, is_present, .. } = *neighbour;
+        let Neighbour { device, organisation, is_present, is_trusted, .. } = *neighbour;
         let (depends, theirs, holds, told, flight, unanswered, heard_at) = Default::default();
         Self {
             device,
@@ -66,10 +71,14 @@ impl PenPal {
             role,
             epoch,
             depends,
+            is_trusted,
             is_present,
             theirs,
             holds,
             told,
+            misled: BTreeSet::new(),
+            cancels_told: 0,
+            cancels_said: [0; 8],
             flight,
             window: Window::default(),
             unanswered,
@@ -100,6 +109,7 @@ impl PenPal {
         if !remembers {
             (self.theirs, self.flight, self.window) = (Some((epoch, 0)), None, Window::default());
             self.told.clear();
+            self.cancels_told = 0;
         }
         remembers
     }
@@ -111,14 +121,27 @@ impl PenPal {
     }
 
     pub fn holding(&self, id: OrderId) -> Option<&Holding> {
-        self.holds.iter().rfind(|it| it.0 == id).map(|it| &it.1)
+        self.holds.get(&id)
     }
 
     pub fn note_holding(&mut self, id: OrderId, holding: Holding) {
         self.depends |= holding.answer.is_some();
-        self.holds.retain(|it| it.0 != id);
-        self.holds.drain(..(self.holds.len() + 1).saturating_sub(MAX_KNOWN));
-        self.holds.push((id, holding));
+        self.holds.insert(id, holding);
+    }
+
+    /// Whether it has ever written or answered.
+    pub fn is_known(&self) -> bool {
+        self.theirs.is_some()
+    }
+
+    /// Whether it may have a route of ours to that one's sender.
+    pub fn may_rely_on(&self, id: OrderId) -> bool {
+        self.told.get(&id).is_some_and(|told| told.as_ref().is_none_or(|it| !it.route.is_empty()))
+    }
+
+    /// Whether anything has been said of that one, either way.
+    pub fn has_heard_of(&self, id: OrderId) -> bool {
+        self.told.contains_key(&id) || self.holds.contains_key(&id)
     }
 
     pub fn knows(&self, id: OrderId, holding: &Holding) -> bool {
@@ -130,8 +153,16 @@ impl PenPal {
         self.holding(id).is_none() && self.told.get(&id).is_none_or(Option::is_none)
     }
 
-    pub fn forget_all_but(&mut self, is_live: impl Fn(OrderId) -> bool) {
-        self.told.retain(|id, _| is_live(*id));
+    pub fn keep_told(&mut self, is_live: impl Fn(OrderId) -> bool) {
+        for (id, told) in self.told.extract_if(.., |id, _| !is_live(*id)) {
+            let is_misled = told.is_none_or(|it| it.is_watch && it.way != Way::None);
+            self.misled.extend(is_misled.then_some(id));
+        }
+        self.misled.retain(|id| !is_live(*id));
+    }
+
+    pub fn keep_heard(&mut self, matters: impl Fn(OrderId) -> bool) {
+        self.holds.retain(|id, _| matters(*id));
     }
 
     pub fn may_write(&self, now: Time) -> bool {
@@ -144,7 +175,7 @@ impl PenPal {
         &mut self,
         now: Time,
         counter: &mut u64,
-        words: Vec<OrderWord>,
+        (words, cancels): (Vec<OrderWord>, impl FnOnce() -> [u8; 8]),
         (is_counted_on, insists): (bool, bool),
     ) -> Option<(OrderMessage, Time)> {
         let last = self.flight.take();
@@ -165,8 +196,12 @@ impl PenPal {
         }
         let again_at = now + (self.patience * (1 << self.unanswered.min(8))).min(PATIENCE[2]);
         self.unanswered = self.unanswered.saturating_add(1);
+        self.cancels_said = cancels();
         self.flight = Some(Flight { number, words: words.clone(), sent_at, again_at });
-        Some((OrderMessage::Letter { epoch: self.epoch, number, words }, again_at))
+        Some((
+            OrderMessage::Letter { epoch: self.epoch, number, cancels: self.cancels_said, words },
+            again_at,
+        ))
     }
 
     /// The enclosure with these `words`, and when it counts as lost.
@@ -200,8 +235,13 @@ impl PenPal {
         self.window.note_answer(now - flight.sent_at, fill_datagram(&flight.words));
         self.patience = ((now - flight.sent_at) * 2).clamp(PATIENCE[0], PATIENCE[1]);
         for word in &flight.words {
-            if let OrderWord::Holds(id, holding) = word {
-                self.told.insert(*id, Some(holding.clone()));
+            match word {
+                OrderWord::Holds(id, holding) => {
+                    self.told.insert(*id, Some(holding.clone()));
+                    self.misled.remove(id);
+                }
+                OrderWord::Cancels(_, last) => self.cancels_told = self.cancels_told.max(*last),
+                _ => {}
             }
         }
         (flight.sent_at, flight.words)

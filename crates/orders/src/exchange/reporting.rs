@@ -1,19 +1,15 @@
 //! The way of the answers. Each member gives its own to the most senior that it can reach, who adds all whom
-//! the call lists. From there they go by the shortest route that a neighbour offers. A route names each device on it,
-//! so none goes round in a circle.
+//! the call lists. From there they go by a [route](super::routing).
 
 use std::collections::BTreeMap;
 
-use muster_base::Time;
+use muster_base::{DeviceId, Time};
 use muster_org::{Channel, OrgId};
 
 use super::Exchange;
 use crate::letter::{OrderWord, ROOM, fill_datagram};
 use crate::tally::Lines;
-use crate::{Answer, HeldOrder, OrderId, Shelf, Team, Who};
-
-/// The most devices on a route.
-const MAX_ROUTE: usize = 32;
+use crate::{Answer, HeldOrder, Shelf, Team, Who};
 
 impl<L: Copy + Ord> Exchange<L> {
     /// The channels in whose calls this device gathers the answers.
@@ -22,31 +18,39 @@ impl<L: Copy + Ord> Exchange<L> {
         teams.filter(|team| self.gathers(team)).filter_map(|team| team.channel.as_ref())
     }
 
-    /// Whether an answer to that would get to its sender, as far as is known.
-    pub fn leads_to(&self, shelf: &Shelf, held: &HeldOrder) -> bool {
-        !self.route(shelf, held).is_empty()
-    }
-
     fn gathers(&self, team: &Team<L>) -> bool {
         !team.seats.iter().any(|it| self.gatherers.contains(&it.link))
     }
 
     /// What this device says in the team at that place of the survey, if the order is for that.
     pub(super) fn own_answer(&self, held: &HeldOrder, team: usize) -> Option<Answer> {
+        let channel = self.around.as_ref()?.teams[team].channel.as_ref()?;
+        self.answer(held).filter(|_| held.order.is_for(channel))
+    }
+
+    fn answer(&self, held: &HeldOrder) -> Option<Answer> {
         let around = self.around.as_ref().filter(|_| held.stands() && held.is_shown)?;
-        let channel = around.teams[team].channel.as_ref().filter(|it| held.order.is_for(it))?;
-        let has_card = around.carded.contains(channel);
-        match around.is_person {
-            true if held.is_acknowledged => Some(Answer::Acknowledged { has_card }),
-            true => Some(Answer::Has),
-            false => has_card.then_some(Answer::Unattended),
-        }
+        Some(match around.is_person {
+            true if held.is_acknowledged => Answer::Acknowledged,
+            true => Answer::Has,
+            false => Answer::Unattended,
+        })
+    }
+
+    /// This device's own line, if no call hands that in: it has been moved, has left, or is on no channel.
+    fn lone_line(&self, held: &HeldOrder, me: &DeviceId) -> Option<Lines> {
+        let around = self.around.as_ref()?;
+        let mut channels = around.teams.iter().filter_map(|it| it.channel.as_ref());
+        let answer = self.answer(held).filter(|_| !channels.any(|it| held.order.is_for(it)))?;
+        let lines = vec![(Who::of(me), answer, Some(around.name.clone()))];
+        Some(Lines { channel: None, length: 0, lines })
     }
 
     /// Adds a call to the tallies, if we are its gatherer or anybody takes us for that.
     pub(super) fn gather(&self, shelf: &mut Shelf) {
         let teams = self.around.iter().flat_map(|it| it.teams.iter().enumerate());
-        let mut sheets = Vec::new();
+        let lone = |it: &HeldOrder| Some((it.order.id(), self.lone_line(it, &shelf.me())?));
+        let mut sheets = Vec::from_iter(shelf.live().filter_map(lone));
         for (at, team) in teams {
             let Some(channel) = &team.channel else { continue };
             let gathers = self.gathers(team);
@@ -67,7 +71,7 @@ impl<L: Copy + Ord> Exchange<L> {
                 });
                 sheets.push((
                     id,
-                    Lines { channel: channel.1.clone(), length: 0, lines: lines.collect() },
+                    Lines { channel: Some(channel.1.clone()), length: 0, lines: lines.collect() },
                 ));
             }
         }
@@ -115,46 +119,5 @@ impl<L: Copy + Ord> Exchange<L> {
             self.repeats.insert((lost_at, link));
             self.outbox.push_back((link, enclosure));
         }
-    }
-
-    /// Keeps each way that still leads to its order's sender, unless there is a shorter. With `only`, no other neighbour's word has changed.
-    pub(super) fn find_ways(&mut self, shelf: &mut Shelf, only: Option<L>) {
-        let me = shelf.me();
-        let wanted = shelf.live().filter(|it| it.is_answered() && it.order.sender() != me);
-        let wanted = Vec::from_iter(wanted.map(|it| it.order.id()));
-        self.ways.retain(|id, _| wanted.contains(id));
-        for id in wanted {
-            let old = self.ways.get(&id).copied();
-            let rank = |link: L| {
-                let route = self.route_by(id, &link).filter(|it| !it.contains(&Who::of(&me)))?;
-                Some((route.len(), Some(link) != old, link))
-            };
-            let best = match only.filter(|it| Some(*it) != old || rank(*it).is_some()) {
-                Some(link) => old.into_iter().chain([link]).filter_map(rank).min(),
-                None => self.pals.keys().copied().filter_map(rank).min(),
-            };
-            let new = best.map(|(.., link)| link);
-            if new != old {
-                shelf.hand_afresh(id);
-                self.ways.remove(&id);
-                self.ways.extend(new.map(|link| (id, link)));
-                self.owed.extend(self.chosen.iter().chain(&new));
-            }
-        }
-    }
-
-    /// The devices from this one to the order's sender, or none.
-    pub(super) fn route(&self, shelf: &Shelf, held: &HeldOrder) -> Vec<Who> {
-        let id = held.order.id();
-        let rest = match held.order.sender() == shelf.me() {
-            true => held.is_answered().then_some(&[][..]),
-            false => self.ways.get(&id).and_then(|link| self.route_by(id, link)),
-        };
-        rest.map(|rest| [&[Who::of(&shelf.me())], rest].concat()).unwrap_or_default()
-    }
-
-    fn route_by(&self, id: OrderId, link: &L) -> Option<&[Who]> {
-        let route = &self.pals.get(link).filter(|it| it.is_there())?.holding(id)?.route;
-        (1..MAX_ROUTE).contains(&route.len()).then_some(route)
     }
 }

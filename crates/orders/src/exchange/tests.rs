@@ -1,11 +1,13 @@
 //! A carrier hands the answers of a fleet to the sender, over one link.
 
-use muster_base::Random;
+mod mesh;
+
+use muster_base::{DeviceId, Random};
 use muster_org::{Authority, Person, Teams};
 
 use super::*;
 use crate::tally::Lines;
-use crate::{Answer, Draft, Neighbour};
+use crate::{Answer, Draft, Neighbour, Who};
 
 const TEAMS: usize = 1_500;
 const EACH: usize = 6;
@@ -19,7 +21,7 @@ fn hand_on(kbit_s: u64, seed: u8) -> (Duration, Duration, usize) {
     let office = Authority::new("Office".parse().unwrap(), &random.bytes());
     let [name, callsign] = ["Post", "P"].map(|it| it.parse().unwrap());
     let card = office.card(&Person { name, callsign, channels: Vec::new() }, 0);
-    let card = office.warrant(card, "orders".parse().unwrap(), &Teams::new());
+    let card = office.warrant(card, "orders".parse().unwrap(), &Teams::default());
     let devices = [card.identity().device(), DeviceId([1; 32])];
     let mut ends = devices.map(|it| (Exchange::<()>::default(), Shelf::new(it)));
     let draft = Draft { text: Some("Evacuate".into()), ..Draft::default() };
@@ -28,10 +30,9 @@ fn hand_on(kbit_s: u64, seed: u8) -> (Duration, Duration, usize) {
     for team in 0..TEAMS {
         let line = |_| {
             let (who, name) = (Who::of(&DeviceId(random.bytes())), "Somebody".parse().ok());
-            (who, Answer::Acknowledged { has_card: true }, name)
+            (who, Answer::Acknowledged, name)
         };
-        let (channel, lines) =
-            (format!("CREW {team}").parse().unwrap(), (0..EACH).map(line).collect());
+        let (channel, lines) = (format!("CREW {team}").parse().ok(), (0..EACH).map(line).collect());
         ends[1].1.count(order.id(), |tally| tally.merge(Lines { channel, length: 0, lines }));
     }
     let (mut air, mut free_at) = (Vec::<(Time, usize, Vec<u8>)>::new(), Time::default());
@@ -42,17 +43,24 @@ fn hand_on(kbit_s: u64, seed: u8) -> (Duration, Duration, usize) {
             come.iter().for_each(|it| exchange.handle((), &it.2));
             if exchange.wants_survey(now) {
                 let (device, organisation) = (devices[1 - at], office.id());
-                let other = vec![Neighbour { link: (), device, organisation, is_present: true }];
+                let other = vec![Neighbour {
+                    link: (),
+                    device,
+                    organisation,
+                    is_present: true,
+                    is_trusted: true,
+                }];
                 let (introducers, clients) =
                     if at == 0 { (other, vec![]) } else { (vec![], other) };
-                let (teams, posted, carded, is_person) = Default::default();
+                let (teams, posted, is_person) = Default::default();
+                let name = "Somebody".parse().unwrap();
                 exchange.survey(
                     now,
                     shelf,
-                    Survey { teams, introducers, clients, posted, carded, is_person },
+                    Survey { teams, introducers, clients, posted, name, is_person },
                 );
             }
-            exchange.work(now, shelf, &|_| false, &|| false);
+            exchange.work(now, shelf, &|_| None, &|| false);
             while let Some(((), bytes)) = exchange.poll_message() {
                 assert!(bytes.len() <= 1_000);
                 let size = bytes.len() + WRAPPING;
@@ -67,7 +75,8 @@ fn hand_on(kbit_s: u64, seed: u8) -> (Duration, Duration, usize) {
             }
         }
         let teams = &ends[0].1.get(order.id()).unwrap().tally.teams;
-        if teams.len() == TEAMS && teams.values().all(|it| it.lines.len() == EACH) {
+        let is_whole = |it: &&crate::tally::Sheet| it.lines.len() == EACH;
+        if teams.values().filter(is_whole).count() == TEAMS {
             return (now - Time::default(), longest, sent);
         }
     }

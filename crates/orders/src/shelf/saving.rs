@@ -1,19 +1,14 @@
-//! When the shelf is written, and how. It is small, so each write replaces all of it.
+//! When the shelf is written. It is small, so each write replaces all of it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Time, ms, wire};
+use muster_base::{Time, ms};
 
-use super::{HeldOrder, OrderNews, Shelf};
-use crate::{OrderId, Tally};
+use super::{OrderNews, Shelf};
 
 /// How long after one write the next waits, if only a count has changed or if the disk has refused.
 const COUNTS_WAIT: Duration = ms(5_000);
 const RETRY: Duration = ms(1_000);
-
-/// The device, what is over, and each order with its tally if it is that device's.
-type Page = (DeviceId, VecDeque<OrderId>, Vec<(HeldOrder, Option<Tally>)>);
 
 #[derive(Default)]
 pub(super) struct Saving {
@@ -45,9 +40,7 @@ impl Shelf {
         let saving = &mut self.saving;
         (saving.is_changed, saving.is_counted) = (false, false);
         (saving.writing, saving.written_at) = (Some(saving.edition), now);
-        let own = |it: &HeldOrder| it.order.sender() == self.me;
-        let held = Vec::from_iter(self.held.iter().map(|it| (it, own(it).then_some(&it.tally))));
-        Some(wire::encode(&(self.me, &self.over, held)))
+        Some(self.page())
     }
 
     /// When [`Self::poll_page`] next gives one.
@@ -91,15 +84,5 @@ impl Shelf {
     /// Whether all but the latest counts is on disk.
     pub fn is_saved(&self) -> bool {
         !(self.saving.is_changed || self.saving.writing.is_some() || self.saving.has_failed)
-    }
-
-    /// Takes back the last page. If that was another device's, its person has seen nothing. False if it makes no sense.
-    pub fn restore(&mut self, page: &[u8]) -> bool {
-        let Some((device, over, held)) = wire::decode::<Page>(page) else { return false };
-        self.over = over;
-        for (held, tally) in held.into_iter().filter(|_| device == self.me) {
-            self.held.push(HeldOrder { tally: tally.unwrap_or_default(), ..held });
-        }
-        true
     }
 }

@@ -19,7 +19,7 @@ impl Shelf {
         let (warrant, watch) = (warrant.ok_or(OrderError::NoWatch)?.clone(), Some(key));
         let (stamp, salt, text, to, voice, ends, source) = Default::default();
         let content = OrderContent { warrant, stamp, salt, text, watch, to, voice, ends, source };
-        let paper = Order::sign(card.identity(), content)?;
+        let paper = Order::sign(card.identity(), content, None)?;
         let id = paper.id();
         if is_on && self.get(id).is_none() {
             self.take(paper);
@@ -40,6 +40,12 @@ impl Shelf {
     pub fn own_watch(&self) -> Option<&HeldOrder> {
         self.all()
             .find(|it| it.order.watch.is_some() && it.order.sender() == self.me && it.is_answered())
+    }
+
+    /// Lets go of another's watch, whose sender has long been out of reach. It comes back with a route.
+    pub(crate) fn drop_watch(&mut self, id: OrderId) {
+        self.held.retain(|it| it.order.id() != id);
+        self.note_change(None);
     }
 
     /// Takes a sealed summary for that watch, or the last one again.

@@ -6,6 +6,9 @@ use jiff::Timestamp;
 use muster_node::{Answer, Order, OrderCount, TeamState};
 use serde::{Deserialize, Serialize};
 
+/// The team of those who are on none. A channel's name is in upper case, so none has this one.
+const NO_CHANNEL: &str = "No channel";
+
 /// What its sender has signed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OrderReport {
@@ -64,7 +67,7 @@ pub struct OrderCountReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OrderTotals {
-    /// Whether everybody with a card for its channels has acknowledged it, and every guest.
+    /// Whether everybody whom it is for has acknowledged it, and every guest.
     pub complete: bool,
     pub acknowledged: usize,
     /// The people whom the teams that were heard from have listed.
@@ -75,6 +78,8 @@ pub struct OrderTotals {
     pub teams_short: usize,
     /// False if the card has no list of the teams, so that any number may be silent.
     pub knows_teams: bool,
+    /// False if it does not say who is on them, so that no count is complete.
+    pub knows_people: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,7 +148,7 @@ impl From<OrderCount> for OrderCountReport {
                 }))
             };
             TeamReport {
-                channel: team.channel.to_string(),
+                channel: team.channel.as_ref().map_or(NO_CHANNEL.into(), ToString::to_string),
                 state: match team.state {
                     TeamState::Silent => TeamWord::Silent,
                     TeamState::Waiting => TeamWord::Waiting,
@@ -166,6 +171,7 @@ impl From<OrderCount> for OrderCountReport {
             teams_silent: teams.len() - heard.clone().count(),
             teams_short: heard.filter(|it| it.not_on_air > 0).count(),
             knows_teams: count.knows_teams,
+            knows_people: count.knows_people,
         };
         Self { totals, teams }
     }

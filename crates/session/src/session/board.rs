@@ -79,13 +79,12 @@ impl Session {
                 age,
             }));
         }
-        let cards = |channel| roll.teams.get(channel).filter(|_| roll.is_whole).map(|it| it.size());
         let mut rows = Vec::from_iter(
-            parts.into_iter().map(|(channel, parts)| row(channel, cards(channel), parts)),
+            parts.into_iter().map(|(channel, parts)| row(channel, roll.size(channel), parts)),
         );
         crate::names::sort(&mut rows, |it| &it.channel);
         rows.sort_by_key(|it| it.state);
-        Ok(BoardReport { is_new, knows_teams: roll.is_whole, teams: rows })
+        Ok(BoardReport { is_new, knows_teams: roll.knows_teams, teams: rows })
     }
 
     /// The names of those who watch this device's teams.

@@ -1,13 +1,16 @@
 //! Orders to the whole organisation, as the person meets them: the news, the count and the log.
 
+mod acknowledging;
 mod requests;
 mod sounding;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{Context, HeldOrder, Order, OrderCount, OrderId, OrderNews, Time};
+use muster_node::{
+    Context, DeviceId, HeldOrder, NoteId, Order, OrderCount, OrderId, OrderNews, Time,
+};
 
 use self::requests::OrderWaiter;
 pub use self::requests::{NewOrder, OrderRequest};
@@ -29,6 +32,10 @@ pub struct Ordering {
     /// What came before there was anybody to tell.
     early: Vec<OrderNews>,
     has_begun: bool,
+    /// For each order that waits, the alerts that waited when it came.
+    alerts_before: BTreeMap<OrderId, Vec<NoteId>>,
+    /// The devices that were out at the last look.
+    revoked: BTreeSet<DeviceId>,
     waiters: Vec<OrderWaiter>,
     sounding: Sounding,
 }
@@ -56,7 +63,10 @@ impl Session {
                 self.ordering.counts.entry(order.id()).and_modify(|it| it.is_stale = true);
                 return self.next_review = self.next_review.min(Some(cx.now + RECOUNT));
             }
-            OrderNews::Came(order) => event(OrderChange::Given, order, None),
+            OrderNews::Came(order) => {
+                self.note_alerts_before(cx, order.id());
+                event(OrderChange::Given, order, None)
+            }
             OrderNews::Acknowledged(order) => event(OrderChange::Acknowledged, order, None),
             OrderNews::Disowned(order) => event(OrderChange::Disowned, order, None),
             OrderNews::Over(order, by) => ending(order, by),
@@ -81,6 +91,10 @@ impl Session {
                 self.audience.announce(Report::Order { state, order, by: None, again: true });
             }
             early.into_iter().for_each(|news| self.handle_order(cx, news));
+        }
+        if !self.ordering.counts.is_empty() && self.ordering.revoked != cx.peer.roll().revoked {
+            self.ordering.revoked.clone_from(&cx.peer.roll().revoked);
+            self.recount_orders(cx);
         }
         let shelf = cx.peer.orders();
         self.ordering.counts.retain(|id, _| shelf.get(*id).is_some());

@@ -10,8 +10,6 @@ use crate::report::{
 
 pub const DISOWNED: &str =
     "Its sender's card has been revoked since. Check it before you act on it.";
-/// They get an order to everybody, but no call hands in their answers.
-const UNCOUNTED: &str = "Whoever is on no channel is not counted.";
 /// How many of an id's digits people are shown.
 const DIGITS: usize = 6;
 
@@ -69,10 +67,7 @@ pub fn ending(held: &OrderState) -> Option<String> {
 pub fn totals(totals: &OrderTotals) -> String {
     let OrderTotals { complete, acknowledged, listed, teams_heard, teams_silent, .. } = *totals;
     if complete {
-        return format!(
-            "All on a team have acknowledged it: {acknowledged} in {}. {UNCOUNTED}",
-            teams(teams_heard)
-        );
+        return format!("All have acknowledged it: {acknowledged} in {}.", teams(teams_heard));
     }
     let all = teams(teams_heard + teams_silent);
     let parts = [
@@ -80,10 +75,12 @@ pub fn totals(totals: &OrderTotals) -> String {
         (!totals.knows_teams).then(|| {
             "This card has no list of the teams, so any may be missing: take it from its file, and not its code.".into()
         }),
+        (totals.knows_teams && !totals.knows_people).then(|| {
+            "This card does not say who is on the teams, so anybody may be missing: get a new one from the office.".into()
+        }),
         (totals.teams_short > 0)
             .then(|| format!("Some with a card are not on the air in {}.", teams(totals.teams_short))),
         (listed > 0).then(|| format!("{acknowledged} of the {listed} known have acknowledged it.")),
-        (listed > 0 && acknowledged == listed).then(|| UNCOUNTED.into()),
     ];
     Vec::from_iter(parts.into_iter().flatten()).join(" ")
 }

@@ -38,6 +38,12 @@ impl<'a> Line<'a> {
         self.is_open() && self.membership.may_hear(device)
     }
 
+    /// Whether the device may take orders from `device`, and answer them. That waits for no press.
+    pub fn may_answer(&self, device: &DeviceId) -> bool {
+        let it = self.membership;
+        !matches!(self.role, Role::Tried(_)) && it.is_off_hook() && it.may_hear(device)
+    }
+
     /// Whether it may not yet, though `device` is not known to be shut out.
     pub fn may_yet_reach(&self, device: &DeviceId) -> bool {
         let it = self.membership;

@@ -96,7 +96,7 @@ impl Peer {
         let keepers = BTreeSet::from_iter(keepers.chain(planning.keeps_all.then_some(me)));
         let sources = Sources::from_iter(keepers.iter().map(start_of).take(FEW));
         // Whoever counts the teams must know of every move.
-        let is_in_charge = |card: &Card| card.is_deputy() || card.teams().is_some();
+        let is_in_charge = |card: &Card| card.is_deputy() || card.has_teams();
         let keeps_all = planning.keeps_all || self.card().is_some_and(is_in_charge);
         let has_gap = !keeps_all && calls.iter().any(|it| self.is_on_an_edge(&sources, it, calls));
         let since = &mut self.planning.reviews.gap_since;

@@ -74,11 +74,9 @@ impl Session {
             NoteRequest::CancelAlert => self.withdraw(cx, name, alert, &sink)?,
             NoteRequest::EndRollCall => self.withdraw(cx, name, roll_call, &sink)?,
             NoteRequest::Acknowledge(id) => {
-                // An order is of no one call.
-                let is_meant = id.is_some() || name.is_none();
-                let any = is_meant && self.acknowledge_order(cx, id.as_deref(), &sink);
-                self.answer(cx, name, alert, id, &sink)
-                    .or_else(|it| if any { Ok(()) } else { Err(it) })?
+                if !self.acknowledge_order(cx, (name.clone(), id.as_deref()), &sink) {
+                    self.answer(cx, name, alert, id, &sink)?
+                }
             }
             NoteRequest::AnswerRollCall(id) => self.answer(cx, name, roll_call, id, &sink)?,
             NoteRequest::RollCall => self.write(cx, name, roll_call, &sink)?,

@@ -1,5 +1,6 @@
 //! Sending, cancelling, acknowledging and listing orders. A command ends once the disk has what it did.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_node::{Channel, Context, Draft, HeldOrder, OrderError, OrderId, Right, Time};
@@ -30,9 +31,9 @@ pub enum OrderRequest {
 #[serde(default)]
 pub struct NewOrder {
     pub text: String,
-    /// With none it is for everybody, or for the same channels as the order that it replaces.
-    #[cfg_attr(feature = "typescript", ts(as = "Vec<String>"))]
-    pub to: Vec<Channel>,
+    /// An empty list is for everybody. With no list it is for whom the order that it replaces was.
+    #[cfg_attr(feature = "typescript", ts(as = "Option<Vec<String>>"))]
+    pub to: Option<Vec<Channel>>,
     /// From [`muster_voice::Clip::pack`].
     pub voice: Option<Vec<u8>>,
     /// The names of the order that it replaces.
@@ -55,7 +56,7 @@ impl Session {
         request: OrderRequest,
         mut sink: Subscriber,
     ) -> Result<(), Failure> {
-        let (names, draft) = match request {
+        let (names, to, draft) = match request {
             OrderRequest::List => {
                 sink.send(Report::Orders { orders: self.order_states(cx) });
                 return Ok(());
@@ -64,12 +65,12 @@ impl Session {
                 return Err(OrderError::NoRight.into());
             }
             OrderRequest::Cancel { names, source } => {
-                (Some(names), Draft { source, ..Draft::default() })
+                (Some(names), Some(Vec::new()), Draft { source, ..Draft::default() })
             }
             OrderRequest::Send(NewOrder { text, to, voice, replaces, source }) => {
-                to.iter().try_for_each(|channel| check_channel(cx, channel))?;
-                let (text, to) = (Some(text.trim().to_owned()), to.into_iter().collect());
-                (replaces, Draft { text, to, voice, source, ..Draft::default() })
+                to.iter().flatten().try_for_each(|channel| check_channel(cx, channel))?;
+                let text = Some(text.trim().to_owned());
+                (replaces, to, Draft { text, voice, source, ..Draft::default() })
             }
         };
         if draft.source.is_some()
@@ -78,9 +79,9 @@ impl Session {
             return Err(Reason::NotPossible.because("that message has been sent already"));
         }
         let old = names.map(|names| pick(cx, &names).map(|it| it.order.clone())).transpose()?;
-        let is_inherited = draft.text.is_some() && draft.to.is_empty();
-        let to = old.as_ref().filter(|_| is_inherited).map_or(draft.to, |it| it.to.clone());
-        let ends = old.as_ref().map(|it| it.id());
+        let inherited = || old.as_ref().map(|it| it.to.clone()).unwrap_or_default();
+        let to = to.map_or_else(inherited, BTreeSet::from_iter);
+        let ends = Vec::from_iter(old.as_ref().map(|it| it.id()));
         let order = cx.peer.write_order(Draft { to, ends, stamp: self.stamp(), ..draft })?;
         let given = order.text.is_some().then(|| event(OrderChange::Given, &order, None));
         let then = if given.is_some() {
@@ -91,23 +92,6 @@ impl Session {
         let reports = old.map(|old| ending(&old, &order)).into_iter().chain(given).collect();
         self.audience.reply(Reply::new(cx.peer.save_orders(), reports, &sink).then(then));
         Ok(())
-    }
-
-    /// Acknowledges the order with this id, or the one that has waited longest: the person may not
-    /// have seen the rest. False if none waits.
-    pub(in crate::session) fn acknowledge_order(
-        &mut self,
-        cx: &mut Context,
-        id: Option<&str>,
-        sink: &Subscriber,
-    ) -> bool {
-        let shelf = cx.peer.orders_mut();
-        let first =
-            shelf.all().find(|it| it.is_waiting() && has_id(it, id)).map(|it| it.order.clone());
-        let Some(order) = first else { return false };
-        shelf.acknowledge(order.id());
-        self.once_orders_saved(cx, vec![event(OrderChange::Acknowledged, &order, None)], sink);
-        true
     }
 
     /// Puts away the order with this id, or all that are over or disowned. False if there is none.
@@ -153,7 +137,7 @@ impl Session {
     }
 }
 
-fn has_id(held: &HeldOrder, id: Option<&str>) -> bool {
+pub(super) fn has_id(held: &HeldOrder, id: Option<&str>) -> bool {
     id.is_none_or(|id| held.order.id().to_string() == id)
 }
 
@@ -162,7 +146,7 @@ fn check_channel(cx: &Context, channel: &Channel) -> Result<(), Failure> {
     let is_own = cx.peer.card().is_some_and(|it| it.channels().contains(channel));
     let is_heard = || cx.peer.orders().all().any(|it| it.tally.has_heard_from(channel));
     match cx.peer.roll() {
-        roll if roll.is_whole && !(is_own || roll.teams.contains_key(channel) || is_heard()) => Err(Reason::NotPossible.because(
+        roll if roll.knows_teams && !(is_own || roll.teams.contains_key(channel) || is_heard()) => Err(Reason::NotPossible.because(
             format!("this card knows no channel {channel}: check the name, or send the order to everybody"),
         )),
         _ => Ok(()),

@@ -1,0 +1,42 @@
+# A count is of people, and not of heads
+
+Area: messages. Status: decided.
+
+## The problem
+
+A card had a head count for each channel. Each deputy's move added to one and took from another, and any answer that claimed a card filled a place.
+[Testers (models) found](bugs/complete-with-somebody-missing.md) that this reads `complete` by the manual's own steps, while somebody never had the order.
+Arithmetic cannot tell whether a move is already in the number.
+
+## The options
+
+| Option | |
+| --- | --- |
+| Date the head counts, and skip older moves | It mends the double move, and not a tablet with an old card that answers in another's place |
+| Use the deputy's roster | Only deputies have it, and it has their keys: about 100 bytes a person |
+| List people by callsign, so that a replacement card answers for its person | Every line of a tally would need a callsign that somebody has checked, and a guest who gathers answers cannot |
+| **List the first eight bytes of each device** | Chosen. It is how a tally already names them: 8 bytes for each person on each channel |
+
+None of the others was built.
+
+## What was chosen
+
+Who belongs on a channel is a set. Each device that a deputy has moved is put wherever the plan, read with that device's channels on the list, puts it.
+So a move that the office has taken over changes nothing. Whoever is in no call that the order is for hands in their own line, and that is how
+people on no channel, the moved and those who have left are counted.
+
+An answer from another call counts for a team only once that team's own call has reported. Before that, its guests are unknown.
+
+## The cost
+
+- A card with rights grows by 13 letters for each person on each channel: about 80 kB at 6,000.
+- Such a card changes when anybody is swapped for another, and not only when a number does. After a lost tablet is replaced, no count of its team is complete until the sender has its new card.
+- A card of 0.8.0 has no list. It gives orders, shows silent teams, and says why it is never complete.
+- A carrier on a card with no channel is somebody on no channel. An order to everybody waits for it, unless it is a recorder or a gateway.
+
+## Left
+
+These err on the safe side: a count that is not complete though all have answered.
+
+- After a partial roster, somebody whom it leaves out belongs on every channel that they ever had, since the office's register keeps no more.
+- A walk-in who never agreed belongs until a deputy takes them off.

@@ -1,0 +1,91 @@
+//! A count is complete only if each person who belongs there has answered.
+
+use serde_json::{Value, json};
+
+use super::{count, order};
+use crate::organisation::Office;
+use crate::support::{Device, Process};
+
+const HEAD: &str = "name,callsign,channels,rights\nDee,D1,MED,deputy orders\nAnn,A1,MED,\n";
+
+/// Starts the dispatcher, and these with it as their introducer.
+fn start<const N: usize>(dee: &Device, others: [&Device; N]) -> (Process, [Process; N]) {
+    let (post, address) = dee.up(&[]);
+    (post, others.map(|it| it.up(&["--via", &address]).0))
+}
+
+fn acknowledge(device: &Device, process: &mut Process) {
+    order(process, "given");
+    device.ask(&["acknowledge"]);
+}
+
+fn states(count: &Value) -> Value {
+    let teams = count["teams"].as_array().unwrap().iter();
+    json!(Vec::from_iter(teams.map(|it| [&it["channel"], &it["state"], &it["not_on_air"]])))
+}
+
+#[test]
+fn a_tablet_with_an_old_card_stands_in_for_nobody() {
+    let office = Office::new(&format!("{HEAD}Bo,B1,MED,\nCy,C1,MED,\n"));
+    let [ann, cy] = ["A1", "C1"].map(|it| office.member(it));
+    office.enrol(format!("{HEAD}Bo,B1,MED,\nCy,C1,SAR,\n"));
+    let dee = office.member("D1");
+    let (mut post, [mut anns, mut cys]) = start(&dee, [&ann, &cy]);
+    post.until("view", |it| it["members"][2].is_string());
+    dee.ask(&["order", "Go", "--to", "MED"]);
+    acknowledge(&ann, &mut anns);
+    acknowledge(&cy, &mut cys);
+    let counted = count(&dee, |it| it["acknowledged"] == 3);
+    assert_eq!(states(&counted), json!([["MED", "answered", 1]]));
+    assert_eq!(counted["complete"], false);
+}
+
+#[test]
+fn a_move_that_the_office_has_taken_over_is_not_made_twice() {
+    let office = Office::new(&format!("{HEAD}Bo,B1,MED,\nCy,C1,MED,\n"));
+    let (dee, ann) = (office.member("D1"), office.member("A1"));
+    let post = dee.up(&[]);
+    dee.ask(&["assign", "DIV", "C1", "--from", "MED"]);
+    drop(post);
+    office.enrol(format!("{HEAD}Bo,B1,MED,\nCy,C1,DIV,\n"));
+    dee.ask(&["init", &office.card("D1")]);
+    let (mut post, [mut anns]) = start(&dee, [&ann]);
+    post.until("view", |it| it["members"][1].is_string());
+    dee.ask(&["order", "Go"]);
+    acknowledge(&ann, &mut anns);
+    let counted = count(&dee, |it| it["acknowledged"] == 2);
+    assert_eq!(states(&counted), json!([["DIV", "silent", 1], ["MED", "answered", 1]]));
+}
+
+#[test]
+fn somebody_on_no_channel_is_waited_for_and_a_revoked_answer_is_struck() {
+    let office = Office::new(&format!("{HEAD}Ed,E1,,\n"));
+    let [dee, ann, ed] = ["D1", "A1", "E1"].map(|it| office.member(it));
+    let (mut post, [mut anns, mut eds]) = start(&dee, [&ann, &ed]);
+    post.until("view", |it| it["members"][1].is_string());
+    dee.ask(&["order", "Go"]);
+    acknowledge(&ann, &mut anns);
+    let counted = count(&dee, |it| it["acknowledged"] == 2 && it["listed"] == 3);
+    assert_eq!(states(&counted), json!([["No channel", "waiting", 0], ["MED", "complete", 0]]));
+    acknowledge(&ed, &mut eds);
+    count(&dee, |it| it["complete"] == true && it["acknowledged"] == 3);
+    dee.ask(&["notice", &office.revoke("E1")]);
+    count(&dee, |it| it["complete"] == false && it["acknowledged"] == 2);
+}
+
+#[test]
+fn whoever_a_deputy_has_taken_off_is_not_waited_for_and_is_counted_where_they_belong() {
+    let office = Office::new(&format!("{HEAD}Cy,C1,,\n"));
+    let [dee, ann, cy] = ["D1", "A1", "C1"].map(|it| office.member(it));
+    let (mut post, [mut anns, _cys]) = start(&dee, [&ann, &cy]);
+    dee.ask(&["assign", "MED", "C1"]);
+    post.until("view", |it| it["members"][2].is_string());
+    dee.ask(&["order", "Go", "--to", "MED"]);
+    count(&dee, |it| it["teams"][0]["not_acknowledged"][1].is_object());
+    dee.ask(&["assign", "MED", "C1", "--off"]);
+    // Ann answers after she has left the channel's call.
+    order(&mut anns, "given");
+    ann.ask(&["leave", "MED"]);
+    ann.ask(&["acknowledge"]);
+    count(&dee, |it| it["complete"] == true && it["acknowledged"] == 2);
+}
