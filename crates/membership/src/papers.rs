@@ -5,7 +5,7 @@
 //!
 //! A member shows its papers to each other member once, and again when its notices change. That
 //! carries the newest notice, which is usually the only one missing. Whoever still differs, and
-//! holds no more than the other, asks that one member for the rest, a page at a time.
+//! holds no more than the other, asks that one member for the rest, newest first.
 //!
 //! Guests are given the notices as warnings: first those about devices that the call lists.
 
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Incarnation, Time, ms};
 use muster_net::CROWD;
-use muster_org::{Credential, Mark, Notice, NoticeRange, Notices, Summary};
+use muster_org::{Credential, Notice, NoticeList, NoticeRange, Notices, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::presence::Reach;
@@ -24,6 +24,8 @@ use crate::tuning::{PAGE_PATIENCE, SHOW_AFTER, SHOW_AGAIN, SHOW_EVERY};
 const CROWDS_TURN: Duration = ms(500);
 /// An answer with this many notices is part of a backlog.
 const BACKLOG: usize = 12;
+/// The most bytes of an answer.
+pub(crate) const PAGE_BYTES: usize = 4_000;
 const SERVED_AT_ONCE: usize = 3;
 /// When so many acquaintances have no seat, they are all forgotten.
 const MAX_ABSENT: usize = 256;
@@ -33,7 +35,7 @@ pub(crate) enum Papers {
     Show(Box<Showing>),
     Want(NoticeRange),
     /// Answers a page, and says where the next one starts.
-    Give(Vec<Notice>, Option<Mark>),
+    Give(Vec<Notice>, Option<NoticeList>),
     /// The notice about the receiver, whom the sender is leaving behind.
     Out(Box<Notice>),
     /// Notices about devices that the call lists.
@@ -53,7 +55,7 @@ pub(crate) enum Papers {
 pub(crate) struct Share {
     pub summary: Summary,
     pub notices: Vec<Notice>,
-    pub next: Option<Mark>,
+    pub next: Option<NoticeList>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -32,7 +32,7 @@ pub use deed::{Act, Assignment, Deed, DeedId, Period, Subject};
 pub use kit::Commission;
 use kit::Listed;
 pub use notice::Notice;
-pub use notices::{MAX_NOTICES, Mark, NoticeRange, Notices, Summary};
+pub use notices::{MAX_NOTICES, NoticeList, NoticeRange, Notices, Summary};
 pub use pass::Pass;
 pub use plan::{
     Allowance, Desk, DeskError, Grounds, Issuer, Newcomer, Out, Placing, Plan, PlanEdit, Reading,

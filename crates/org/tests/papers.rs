@@ -127,13 +127,14 @@ fn paging_gives_exactly_what_is_missing() {
         let mut some = |share| all.iter().filter(|_| random.below(100) < share).cloned().collect();
         let (mut ours, theirs): (Notices, Notices) = (some(our_share), some(their_share));
         let union: Notices = theirs.iter().chain(ours.iter()).cloned().collect();
-        let mut next = Some(Mark::default());
+        let (mut next, mut repeated) = (Some(NoticeList::default()), 0);
         while let Some(from) = next {
             let missing;
-            (missing, next) = theirs.missing_from(&ours.page(from));
-            assert!(missing.into_iter().all(|notice| ours.insert(notice)));
+            (missing, next) = theirs.missing_from(&ours.page(from), 900);
+            // Only the first few are given unasked.
+            repeated += missing.into_iter().filter(|notice| !ours.insert(notice.clone())).count();
         }
-        assert!(ours.iter().eq(union.iter()) && ours.summary() == union.summary());
+        assert!(ours.iter().eq(union.iter()) && ours.summary() == union.summary() && repeated <= 3);
     }
 }
 
@@ -173,4 +174,29 @@ fn a_warrant_follows_its_own_card_and_leaves_that_as_it_was() {
     assert_eq!(borrowed.parse::<Card>().err(), Some(PaperError::Forged("card")));
     let cut = &card.text()[..plain.text().len() + 40];
     assert_eq!(cut.parse::<Card>().err(), Some(PaperError::Damaged("warrant")));
+}
+
+#[test]
+fn paging_takes_no_longer_for_the_notices_that_both_hold() {
+    let notice = |n| {
+        authority(1).revoke(authority(1).card(&person("P", &format!("C{n}"), &[]), 0).credential())
+    };
+    let all: Vec<_> = (0..2_020).map(notice).collect();
+    let trips = |old: usize| {
+        let (mut ours, theirs): (Notices, Notices) = (
+            all[20..20 + old].iter().cloned().collect(),
+            all[..20 + old].iter().rev().cloned().collect(),
+        );
+        let (mut next, mut count) = (Some(NoticeList::default()), 0);
+        while let Some(from) = next {
+            let missing;
+            (missing, next) = theirs.missing_from(&ours.page(from), 900);
+            assert!(wire::encode(&(&missing, &next)).len() < 950);
+            missing.into_iter().for_each(|notice| _ = ours.insert(notice));
+            count += 1;
+        }
+        assert!(ours.iter().eq(theirs.iter()));
+        count
+    };
+    assert!(trips(2_000) <= trips(0) + 1);
 }

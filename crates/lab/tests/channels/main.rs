@@ -11,6 +11,7 @@ mod guests;
 mod guests_alone;
 mod left_out;
 mod meetings;
+mod notices;
 mod opening;
 mod outcasts;
 mod periods;

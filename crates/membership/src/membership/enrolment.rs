@@ -15,7 +15,7 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Incarnation, Retry, Time, wire};
 use muster_keys::Holder;
 use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
-use muster_org::{Card, Credential, Issuer, Mark, Notice, Notices, Out, Pass, Plan};
+use muster_org::{Card, Credential, Issuer, Notice, NoticeList, Notices, Out, Pass, Plan};
 
 use self::draws::VainDraws;
 use self::sharing::Sharing;
@@ -24,7 +24,7 @@ use self::warning::Warnings;
 use super::Membership;
 use crate::exclusions::{Exclusions, Setting};
 use crate::message::Message;
-use crate::papers::{Acquaintances, Papers, Showing};
+use crate::papers::{Acquaintances, PAGE_BYTES, Papers, Showing};
 use crate::record::{Callsigns, RecordItem};
 use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_AGAIN};
 use crate::{Motion, Output, Refusal, Standing, View, ViewNumber};
@@ -330,7 +330,7 @@ impl Membership {
             .verified
             .retain(|device, _| linked.contains(device) || view.absentee(device).is_some());
         let source = acquaintances.next_source(now, notices.summary());
-        let want = source.map(|source| (source, Papers::Want(notices.page(Mark::default()))));
+        let want = source.map(|source| (source, Papers::Want(notices.page(NoticeList::default()))));
         let (showing, next) = acquaintances.next_showing(now, &others, card.credential(), notices);
         *due = next.map_or(*due, |next| next.min(*due));
         let show = showing.map(|(to, showing)| (to, Papers::Show(Box::new(showing))));
@@ -387,7 +387,7 @@ impl Membership {
                 self.learn(showing.newest);
             }
             Papers::Want(page) => {
-                let (notices, next) = self.enrolment.notices.missing_from(&page);
+                let (notices, next) = self.enrolment.notices.missing_from(&page, PAGE_BYTES);
                 if acquaintances.may_serve(now, from, notices.len()) {
                     self.send(now, net, from, Message::Papers(Papers::Give(notices, next)));
                 }

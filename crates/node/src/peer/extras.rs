@@ -8,6 +8,7 @@ use muster_base::{BranchId, DeviceId, Incarnation, Time, wire};
 use muster_net::{Delivery, Net};
 use serde::{Deserialize, Serialize};
 
+use super::notices::NOTICES;
 use super::planning::PLAN;
 use super::{Branch, Peer};
 
@@ -96,14 +97,15 @@ impl Peer {
         match extra.kind {
             kind if !self.may_pass(&from, kind) => {}
             PLAN => _ = self.handle_plan_word(now, from, &extra.bytes),
+            NOTICES => self.handle_notice_word(now, from, &extra.bytes),
             super::orders::KIND => self.orders.exchange.handle(from, &extra.bytes),
             _ => self.skipped_extras += 1,
         }
     }
 
-    /// One whom the plan disowns is to be told that, and nothing else.
+    /// One who is out is to be told why, and nothing else.
     fn may_pass(&self, other: &Contact, kind: u16) -> bool {
-        kind == PLAN || !self.disowns(other)
+        kind == PLAN || kind == NOTICES || !self.disowns(other)
     }
 }
 

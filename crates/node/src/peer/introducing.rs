@@ -22,7 +22,7 @@ use std::time::Duration;
 use muster_base::{BranchId, Name, Random, Time, ms, wire};
 use muster_link::Links;
 use muster_net::{Alias, LinkEvent};
-use muster_org::{Card, Channel, Notice, Notices, Secret};
+use muster_org::{Card, Channel, Notices, Secret};
 
 use self::apart::Apart;
 use self::beckoning::Beckoning;
@@ -302,13 +302,14 @@ impl Peer {
             return self.handle_parcel(now, from, &envelope);
         }
         let (card, notices) = (&it.card, &self.notices);
-        let notice = if let Some(client) = it.clients.iter_mut().find(|it| it.awaits(&envelope)) {
+        let held = if let Some(client) = it.clients.iter_mut().find(|it| it.awaits(&envelope)) {
             let carried = client.carries;
             let (was_away, was_answered) = (client.is_returning(), client.is_answered());
-            let Some(notice) = client.handle_reply(now, &envelope, card, notices, &mut it.random)
+            let Some(held) = client.handle_reply(now, &envelope, card, notices, &mut it.random)
             else {
                 return false;
             };
+            let held = client.contact(notices).zip(held);
             if was_away {
                 it.carriage.prefer(now, client.address);
             }
@@ -325,31 +326,29 @@ impl Peer {
             }
             let named = || it.clients.iter().flat_map(|client| &client.apart);
             it.apart.retain(|tag| named().any(|sighting| sighting.channel == *tag));
-            notice
+            held
         } else {
-            let Some((reply, notice)) = it.directory.serve(
+            let Some((reply, held)) = it.directory.serve(
                 now,
                 from,
                 &envelope,
                 (card, &it.question),
                 (notices, self.planning.plan().read(notices)),
-                &mut it.random,
             ) else {
                 return false;
             };
             self.actions.push_back(Action::Send(reply));
             it.ask_back(from);
-            notice
+            held
         };
         it.stirred = true;
-        if let Some(notice) = notice.filter(|it: &Notice| !self.notices.revokes(&it.device)) {
-            self.take_notices([notice]);
-        }
+        held.into_iter().for_each(|(from, held)| self.handle_notices_held(now, from, held));
         true
     }
 
     /// Does what is due. True if that may have given a call more to do.
     pub(super) fn pursue_introductions(&mut self, now: Time) -> bool {
+        self.spread_notices(now);
         let Some(it) = self.introducing.as_deref_mut() else { return false };
         if it.apart.poll_review(now) {
             self.calls.branches().for_each(|call| it.note_reached(now, &call.membership));
@@ -387,8 +386,7 @@ impl Peer {
                 continue;
             }
             (it.requests, it.stirred) = (it.requests + 1, true);
-            let request =
-                client.ask(now, it.requests, &it.question, &it.card, &self.notices, &mut it.random);
+            let request = client.ask(now, it.requests, &it.question, &it.card, &self.notices);
             self.actions.extend(request.map(Action::Send));
             if client.needs_knock(now) {
                 it.links.knock(now, it.gate, client.address, &[]);

@@ -1,8 +1,20 @@
 //! One set of [`Notices`] for all calls: what one call learns, the others and the disk are told.
 //! So it is with the warnings, which are the notices of other organisations.
 
+mod spreading;
+
+use std::collections::BTreeSet;
+
+use muster_base::{Time, wire};
+use muster_org::Summary;
+
+use self::spreading::NoticeWord;
+pub(super) use self::spreading::Spreading;
 use super::{Action, Kept, Peer};
-use crate::{BranchId, Card, Credential, DeviceId, Notice, Notices};
+use crate::{BranchId, Card, Contact, Credential, DeviceId, Notice, Notices, Way};
+
+/// The kind of optional message that they travel in, outside calls.
+pub(super) const NOTICES: u16 = 3;
 
 impl Peer {
     /// What the device's organisation gave it, if it has one.
@@ -58,6 +70,46 @@ impl Peer {
         let any = !new.is_empty();
         self.actions.extend(any.then_some(Action::Keep(new)));
         any
+    }
+
+    /// An introducer or a client has said which it holds.
+    pub(super) fn handle_notices_held(&mut self, now: Time, from: Contact, held: Summary) {
+        self.spreading.handle_summary(now, &self.notices, from, held);
+        let crowded = |it: &&super::Introducing| self.spreading.is_cluttered(it.sessions());
+        if let Some(it) = self.introducing.as_deref().filter(crowded) {
+            let present = BTreeSet::from_iter(it.contacts(now, &self.notices));
+            self.spreading.retain(|it| present.contains(it));
+        }
+    }
+
+    pub(super) fn handle_notice_word(&mut self, now: Time, from: Contact, bytes: &[u8]) {
+        match wire::decode(bytes).filter(|_| !matches!(from.way, Way::Seat(..))) {
+            Some(NoticeWord::Give(number, held, mut notices, list)) => {
+                notices.retain(|it| !self.notices.revokes(&it.device));
+                if !notices.is_empty() {
+                    self.take_notices(notices);
+                }
+                let answer = self.spreading.answer(now, &self.notices, (from, number, held), list);
+                answer
+                    .iter()
+                    .for_each(|it| _ = self.send_extra(now, &from, NOTICES, wire::encode(it)));
+            }
+            Some(NoticeWord::Want(number, page)) => {
+                self.spreading.handle_want(now, &self.notices, from, (number, page))
+            }
+            None => {}
+        }
+    }
+
+    /// Sends introducers and clients the pages that are due.
+    pub(super) fn spread_notices(&mut self, now: Time) {
+        let mut spreading = std::mem::take(&mut self.spreading);
+        while let Some((to, word)) = spreading.poll(now, &self.notices, || self.uplink(now)) {
+            if !self.send_extra(now, &to, NOTICES, word) {
+                spreading.forget(&to);
+            }
+        }
+        self.spreading = spreading;
     }
 
     /// Gives those that were new.

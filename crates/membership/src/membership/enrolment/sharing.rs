@@ -9,12 +9,12 @@ use std::time::Duration;
 use muster_base::{Incarnation, Time, ms};
 use muster_keys::Holder;
 use muster_net::{Jam, Net};
-use muster_org::{MAX_NOTICES, Mark, NoticeRange, Notices, Summary};
+use muster_org::{MAX_NOTICES, NoticeList, NoticeRange, Notices, Summary};
 
 use crate::View;
 use crate::membership::Membership;
 use crate::message::Message;
-use crate::papers::{Papers, Share};
+use crate::papers::{PAGE_BYTES, Papers, Share};
 use crate::tuning::{FEW, PAGE_PATIENCE};
 
 /// The least time between two offers to one member, or in a large call to any.
@@ -73,7 +73,7 @@ impl Membership {
         self.random.shuffle(&mut due);
         due.truncate(if is_large { 1 } else { FEW });
         let notices = Vec::from_iter(self.shared_notices().newest().cloned());
-        let offer = Papers::Share(Share { summary, notices, next: Some(Mark::default()) });
+        let offer = Papers::Share(Share { summary, notices, next: Some(NoticeList::default()) });
         let sharing = &mut self.enrolment.sharing;
         sharing.offered.retain(|voice, _| self.presence.contact(voice).is_some());
         sharing.offered.extend(due.iter().map(|voice| (*voice, (summary, Some(now)))));
@@ -107,7 +107,9 @@ impl Membership {
         let wanted = match next.filter(|_| !is_held && !taken.contains(&summary)) {
             Some(_) if source.is_some() => return,
             // The offer has been repeated while a page is on its way.
-            Some(from) if from == Mark::default() && earlier.is_some() => return *source = earlier,
+            Some(from) if from == NoticeList::default() && earlier.is_some() => {
+                return *source = earlier;
+            }
             Some(from) => {
                 let are_ours = earlier.map_or(are_ours, |(.., are_ours)| are_ours);
                 *source = Some((voice, now, are_ours));
@@ -132,7 +134,8 @@ impl Membership {
     ) {
         let Some(offered) = self.enrolment.sharing.offered.get_mut(&voice) else { return };
         *offered = (summary, wanted.is_some().then_some(now));
-        if let Some((notices, next)) = wanted.map(|page| self.shared_notices().missing_from(&page))
+        if let Some((notices, next)) =
+            wanted.map(|page| self.shared_notices().missing_from(&page, PAGE_BYTES))
             && self.enrolment.acquaintances.may_serve(now, voice, notices.len())
         {
             self.send(

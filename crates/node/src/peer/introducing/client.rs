@@ -6,13 +6,13 @@ use std::time::Duration;
 use muster_base::{DeviceId, Digest, Random, Time, Window, ms, wire};
 use muster_link::{Hail, Transmit};
 use muster_net::Alias;
-use muster_org::{Card, Issuer, Notice, Notices, Summary};
+use muster_org::{Card, Issuer, Notices, Summary};
 
 use super::carriage::Receipts;
 use super::directory::{MAX_FOUND, SHORTEST_TURN};
 use super::parcel::Parcel;
 use super::session::{
-    End, Envelope, Gossip, IntroSession, IntroducerReply, IntroducerRequest, Lookup, Sighting,
+    End, Envelope, IntroSession, IntroducerReply, IntroducerRequest, Lookup, Sighting,
 };
 use crate::{Contact, Way};
 
@@ -78,7 +78,6 @@ struct Introducer {
     session: IntroSession,
     /// Once it has proved that.
     introducer: Option<DeviceId>,
-    theirs: Summary,
     /// One past the last request's number, and the first number whose reply would be news.
     next: u64,
     open_from: u64,
@@ -228,7 +227,6 @@ impl Client {
         question: &Lookup,
         card: &Card,
         notices: &Notices,
-        random: &mut Random,
     ) -> Option<Transmit> {
         let silence = now - *self.waiting_since.get_or_insert(now);
         self.silent_since.get_or_insert(now);
@@ -236,10 +234,8 @@ impl Client {
         self.line.take_if(|line| line.unanswered == TRIES);
         let line = self.line.as_mut()?;
         let request = match line.introducer {
-            None => IntroducerRequest::Prove(line.session.prove(card)),
-            Some(_) => {
-                IntroducerRequest::Ask(question.clone(), Gossip::new(notices, line.theirs, random))
-            }
+            None => IntroducerRequest::Prove(line.session.prove(card).into()),
+            Some(_) => IntroducerRequest::Ask(question.clone(), notices.summary()),
         };
         let bytes = line.session.seal(number, &request);
         (line.next, line.unanswered, line.asked_at) = (number + 1, line.unanswered + 1, now);
@@ -252,13 +248,12 @@ impl Client {
         let offer = wire::decode(payload).filter(|_| self.needs_knock(now))?;
         let was_seen_at = self.line.take().and_then(|line| line.outside);
         let session = IntroSession::new(End::Client, &offer, binding);
-        let (introducer, theirs, next, open_from, unanswered) = Default::default();
+        let (introducer, next, open_from, unanswered) = Default::default();
         let (asked_at, round_trip, outside, receipts) = Default::default();
         let parcels = Window::new(0).into();
         self.line = Some(Introducer {
             session,
             introducer,
-            theirs,
             next,
             open_from,
             unanswered,
@@ -274,7 +269,7 @@ impl Client {
         Some(())
     }
 
-    /// `None` if it is no fresh reply of a proven introducer. Otherwise the notice that it bore.
+    /// `None` if it is no fresh reply of a proven introducer. Otherwise which notices that holds, if it says.
     pub fn handle_reply(
         &mut self,
         now: Time,
@@ -282,10 +277,10 @@ impl Client {
         card: &Card,
         notices: &Notices,
         random: &mut Random,
-    ) -> Option<Option<Notice>> {
+    ) -> Option<Option<Summary>> {
         let line =
             self.line.as_mut().filter(|it| (it.open_from..it.next).contains(&envelope.number))?;
-        let (wait, notice) = match (line.session.open(envelope)?, line.introducer) {
+        let (wait, held) = match (line.session.open(envelope)?, line.introducer) {
             (IntroducerReply::Prove(proof), None) => {
                 // One check for each request that we have sent.
                 line.open_from = line.next;
@@ -294,7 +289,7 @@ impl Client {
                 (line.outside, self.device) = (line.was_seen_at, line.introducer);
                 (Duration::ZERO, None)
             }
-            (IntroducerReply::Found { findings, again_in_s, gossip }, Some(device))
+            (IntroducerReply::Found { findings, again_in_s, held }, Some(device))
                 if !notices.revokes(&device) =>
             {
                 self.found = findings.addresses.into_iter().take(MAX_FOUND).collect();
@@ -306,10 +301,10 @@ impl Client {
                     self.found.extend(aliases.take(2 * MAX_FOUND).map(Alias::address));
                 }
                 self.turn = Duration::from_secs(again_in_s.into()).max(SHORTEST_TURN);
-                (line.theirs, self.shares_channel) = (gossip.held, Some(findings.shares_channel));
+                self.shares_channel = Some(findings.shares_channel);
                 // Devices that were switched on together drift apart.
                 let wait = self.turn * (500 + random.below(1_000) as u32) / 1_000;
-                (line.outside.map_or(wait, |_| wait.min(KEEP_OPEN)), gossip.notice)
+                (line.outside.map_or(wait, |_| wait.min(KEEP_OPEN)), Some(held))
             }
             _ => return None,
         };
@@ -320,7 +315,7 @@ impl Client {
         (line.open_from, line.unanswered, line.is_in_doubt) = (line.next, 0, false);
         (self.due, self.waiting_since) = (now + wait, None);
         (self.silent_since, self.hails, self.hail_at, self.is_hailed) = Default::default();
-        Some(notice)
+        Some(held)
     }
 
     /// Asks again within `wait`.

@@ -10,15 +10,16 @@ use std::time::Duration;
 use muster_base::{DeviceId, Digest, Random, Time, ms};
 use muster_link::Transmit;
 use muster_net::{Alias, Knock};
-use muster_org::{Card, Issuer, Notice, Notices, Reading};
+use muster_org::{Card, Issuer, Notices, Reading, Summary};
 
 use self::carrying::Account;
 use super::StreamAddress;
 use super::parcel::alias;
 use super::session::{
-    CallPrint, CarrierWord, End, Envelope, Findings, Gossip, IntroSession, IntroducerReply,
+    CallPrint, CarrierWord, End, Envelope, Findings, IntroSession, IntroducerReply,
     IntroducerRequest, ListingTag, Lookup, SessionId, SessionOffer, Sighting,
 };
+use crate::Contact;
 
 /// Clients are told to come back so seldom that all of them together ask this often a second.
 const PER_SECOND: u32 = 25;
@@ -81,7 +82,7 @@ impl Directory {
         &self.strangers[self.strangers.len() - 1].2
     }
 
-    /// The reply to a request, if it has earned one, and the notice that the request bore.
+    /// The reply to a request, if it has earned one, and which notices the client holds, if it says.
     pub fn serve(
         &mut self,
         now: Time,
@@ -89,8 +90,7 @@ impl Directory {
         envelope: &Envelope,
         (card, own): (&Card, &Lookup),
         (notices, plan): (&Notices, Reading),
-        random: &mut Random,
-    ) -> Option<(Transmit, Option<Notice>)> {
+    ) -> Option<(Transmit, Option<(Contact, Summary)>)> {
         self.sweep(now);
         let (id, number) = (envelope.id, envelope.number);
         match self.clients.get(&id) {
@@ -99,11 +99,11 @@ impl Directory {
             None => self.admit(now, from, envelope, card, notices)?,
         }
         let entry = self.clients.get(&id).filter(|entry| !notices.revokes(&entry.device))?;
-        let (reply, notice) = match entry.session.open(envelope)? {
+        let (reply, held) = match entry.session.open(envelope)? {
             IntroducerRequest::Prove(_) => {
                 (IntroducerReply::Prove(entry.session.prove(card)), None)
             }
-            IntroducerRequest::Ask(question, gossip) => {
+            IntroducerRequest::Ask(question, theirs) => {
                 // One whom the plan disowns keeps its session only to be told so.
                 let is_lost = plan.out(&entry.device, entry.issuer).is_some();
                 let question = if is_lost { Lookup::default() } else { question };
@@ -122,14 +122,18 @@ impl Directory {
                     id,
                     question.channels.into_iter().chain(names).take(MAX_TAGS).collect(),
                 )?;
-                let (again_in_s, ours) =
-                    (self.turn().as_secs() as u16, Gossip::new(notices, gossip.held, random));
-                (IntroducerReply::Found { findings, again_in_s, gossip: ours }, gossip.notice)
+                let (again_in_s, held) = (self.turn().as_secs() as u16, notices.summary());
+                (IntroducerReply::Found { findings, again_in_s, held }, Some(theirs))
             }
         };
         let entry = self.clients.get_mut(&id)?;
         entry.number = number;
-        Some((Transmit { to: from, bytes: entry.session.seal(number, &reply) }, notice))
+        let held = held.map(|held| (entry.contact(), held));
+        Some((Transmit { to: from, bytes: entry.session.seal(number, &reply) }, held))
+    }
+
+    pub fn len(&self) -> usize {
+        self.clients.len()
     }
 
     pub fn issuer(&self, session: &SessionId) -> Option<Issuer> {

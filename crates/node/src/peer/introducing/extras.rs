@@ -18,6 +18,11 @@ impl Introducing {
         introducers.chain(self.directory.contacts(now, notices))
     }
 
+    /// No fewer than its [`Self::contacts`].
+    pub(in crate::peer) fn sessions(&self) -> usize {
+        self.clients.len() + self.directory.len()
+    }
+
     /// Who has signed the card that `contact` has shown in its session.
     pub(in crate::peer) fn issuer(&self, contact: &Contact) -> Option<Issuer> {
         match &contact.way {

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use muster_base::{DeviceId, Digest, Random, Signature, wire};
+use muster_base::{DeviceId, Digest, Signature, wire};
 use muster_link::Aead;
 use muster_net::{Alias, PARCELS};
-use muster_org::{Card, Issuer, Notice, Notices, Pass, Summary};
+use muster_org::{Card, Issuer, Notices, Pass, Summary};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -35,14 +35,15 @@ pub struct SessionOffer {
 
 #[derive(Serialize, Deserialize)]
 pub enum IntroducerRequest {
-    Prove(CardProof),
-    Ask(Lookup, Gossip),
+    Prove(Box<CardProof>),
+    /// Each end says which notices it holds.
+    Ask(Lookup, Summary),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum IntroducerReply {
     Prove(CardProof),
-    Found { findings: Findings, again_in_s: u16, gossip: Gossip },
+    Found { findings: Findings, again_in_s: u16, held: Summary },
 }
 
 /// The answer to a [`Lookup`].
@@ -107,13 +108,6 @@ impl CardProof {
     pub fn issuer(&self) -> Issuer {
         self.pass.issuer()
     }
-}
-
-/// An introducer may share no call with a lost device's team, so notices travel here too.
-#[derive(Serialize, Deserialize)]
-pub struct Gossip {
-    pub held: Summary,
-    pub notice: Option<Notice>,
 }
 
 /// One end of a session. A request bears a new number, and its reply the same.
@@ -196,19 +190,6 @@ impl<'a> Envelope<'a> {
 
     pub fn is_voice(&self) -> bool {
         self.header[0] == PARCELS[1]
-    }
-}
-
-impl Gossip {
-    /// While the two ends differ, each message bears a notice: the newest, or any.
-    pub fn new(ours: &Notices, theirs: Summary, random: &mut Random) -> Self {
-        let held = ours.summary();
-        let notice = match random.below(2) {
-            _ if held == theirs => None,
-            0 => ours.newest(),
-            _ => ours.iter().nth(random.below(usize::from(held.count.max(1)))),
-        };
-        Self { held, notice: notice.cloned() }
     }
 }
 

@@ -79,7 +79,7 @@ impl Directory {
 }
 
 impl Listing {
-    fn contact(&self) -> Contact {
+    pub(super) fn contact(&self) -> Contact {
         Contact { device: self.device, way: Way::Client(self.session.id) }
     }
 
