@@ -61,6 +61,9 @@ pub enum DeputyCommand {
         /// A callsign, a name, or 8 or more digits of a device id
         #[arg(required = true)]
         who: Vec<String>,
+        /// Let it back in instead, if the office has revoked the deputy who revoked it
+        #[arg(long)]
+        undo: bool,
         #[command(flatten)]
         common: HomeArgs,
     },
@@ -112,6 +115,7 @@ impl DeputyCommand {
                     name.join(" ").parse().map_err(|why| Reason::NotPossible.because(why))?;
                 PlanEdit::Enrol(Newcomer { code, name, callsign, on })
             }
+            Self::Revoke { who, undo: true, .. } => PlanEdit::Reinstate(who.join(" ")),
             Self::Revoke { who, .. } => PlanEdit::Revoke(who.join(" ")),
             Self::ClosePeriod { keep, .. } => PlanEdit::Close(keep),
             Self::Plan { out, .. } => {

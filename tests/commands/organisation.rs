@@ -2,6 +2,7 @@
 
 mod deputies;
 mod mishaps;
+mod out;
 mod paperwork;
 mod periods;
 mod plans;

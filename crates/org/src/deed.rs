@@ -66,6 +66,13 @@ pub enum Act {
         /// The card ends with this.
         period: Period,
     },
+    /// The device is not lost, though a deputy whom the office has since revoked said so.
+    Reinstatement {
+        /// Whose.
+        subject: Subject,
+        /// The revocation that it lifts.
+        despite: DeedId,
+    },
 }
 
 /// Whom a deed is about.
@@ -109,6 +116,7 @@ impl Deed {
     pub fn id(&self) -> DeedId {
         let rank = match &self.act {
             Act::Revocation(_) | Act::Closing { .. } | Act::Stand => 0,
+            Act::Reinstatement { .. } => 1,
             Act::Move { on: Some(on), .. } if !on.despite.is_empty() => 1,
             Act::Move { off, .. } if !off.is_empty() => 2,
             Act::Move { .. } | Act::Enrolment { .. } => 3,
@@ -150,6 +158,7 @@ impl Act {
         match self {
             Self::Move { subject, .. }
             | Self::Enrolment { subject, .. }
+            | Self::Reinstatement { subject, .. }
             | Self::Revocation(subject) => Some(subject),
             Self::Closing { .. } | Self::Stand => None,
         }

@@ -65,6 +65,8 @@ pub enum Allowance {
     Closings(Period),
     /// One will do.
     Stands,
+    /// Reinstatements.
+    Reinstatements,
 }
 
 impl Plan {
@@ -139,7 +141,7 @@ impl Plan {
         let deeds = self.deeds().filter(|deed| match deed.act {
             Act::Move { during, .. } | Act::Enrolment { period: during, .. } => during <= period,
             Act::Closing { period: closed, .. } => closed < period,
-            Act::Revocation(_) | Act::Stand => true,
+            Act::Revocation(_) | Act::Reinstatement { .. } | Act::Stand => true,
         });
         deeds.cloned().collect()
     }
@@ -213,7 +215,9 @@ impl Topic {
     fn of(deed: &Deed) -> Self {
         match &deed.act {
             Act::Closing { period, .. } => Self::Period(*period),
-            Act::Revocation(lost) => Self::Lost(lost.device),
+            Act::Revocation(lost) | Act::Reinstatement { subject: lost, .. } => {
+                Self::Lost(lost.device)
+            }
             act => Self::Device(act.subject().map_or(deed.by.deputy, |it| it.device)),
         }
     }
@@ -228,7 +232,7 @@ impl Allowance {
     pub fn limit(self) -> usize {
         match self {
             Self::Moves(_) => 32_768,
-            Self::Revocations => 131_072,
+            Self::Revocations | Self::Reinstatements => 131_072,
             Self::Closings(_) => 16,
             Self::Stands => 1,
         }
@@ -242,6 +246,7 @@ impl Allowance {
             Act::Revocation(_) => Self::Revocations,
             Act::Closing { period, .. } => Self::Closings(*period),
             Act::Stand => Self::Stands,
+            Act::Reinstatement { .. } => Self::Reinstatements,
         }
     }
 }

@@ -212,7 +212,7 @@ fn the_office_voids_a_lost_deputy_s_deeds_but_brings_nobody_back_from_a_closed_p
     assert_eq!([3, 4, 5, 6].map(|n| it.on(&plan, n)), ["A", "DIV C", "", "A,DIV C"]);
     plan.insert(for_ever);
     it.lose(1);
-    assert_eq!([3, 4, 5, 6].map(|n| it.on(&plan, n)), ["A", "A", "A", "A,DIV C"]);
+    assert_eq!([3, 4, 5, 6].map(|n| it.on(&plan, n)), ["A", "A", "", "A,DIV C"]);
     assert_eq!(it.try_sign(1, &mut plan, place(4, &["B"], &[])), Err(DeskError::Void));
 }
 
@@ -234,6 +234,32 @@ fn only_takes_somebody_off_channels_that_the_deputy_s_roster_does_not_know_of() 
     assert_eq!(it.on(&plan, 4), "B,DIV C");
     it.sign(1, &mut plan, PlanEdit::Close(vec![]));
     assert_eq!(it.on(&plan, 4), "B,C");
+}
+
+#[test]
+fn a_revocation_outlasts_its_deputy_until_one_in_good_standing_lifts_it() {
+    let (mut it, mut plan) = (Relief::new(1, 3), Plan::default());
+    let (revoke, undo) = (|| PlanEdit::Revoke("K5".into()), || PlanEdit::Reinstate("K5".into()));
+    it.sign(0, &mut plan, revoke());
+    assert!(it.try_sign(1, &mut plan, undo()).is_err(), "no deputy undoes another's deed");
+    assert!(it.sign(0, &mut plan, revoke()).is_empty());
+    assert_eq!(
+        it.sign(2, &mut plan.clone(), revoke()).len(),
+        1,
+        "its word may outlast the first's"
+    );
+    it.lose(0);
+    assert!(
+        it.on(&plan, 5).is_empty() && it.try_sign(1, &mut plan, place(5, &["B"], &[])).is_err()
+    );
+    let mut apart = plan.clone();
+    it.sign(1, &mut plan, undo());
+    assert_eq!(it.on(&plan, 5), "A");
+    // It lifts nothing that it has not seen, and nothing once its own deputy is revoked.
+    it.sign(2, &mut apart, revoke());
+    assert_eq!(it.on(&merged(&[&plan, &apart]), 5), "");
+    it.lose(1);
+    assert_eq!(it.on(&plan, 5), "");
 }
 
 #[test]

@@ -65,6 +65,7 @@ impl Peer {
 
     /// Collects what the calls have learnt from their members. True if any of it was new.
     pub(super) fn gather_notices(&mut self) -> bool {
+        self.is_shown_out |= self.calls.branches().any(|it| it.membership.is_disowned());
         let learnt = self.calls.branches_mut().flat_map(|call| call.learnt.drain(..)).collect();
         let new = self.add_notices(learnt);
         let any = !new.is_empty();

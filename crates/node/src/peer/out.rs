@@ -21,8 +21,8 @@ impl Peer {
     pub fn out(&self, device: &DeviceId) -> Option<Out> {
         let calls = || self.calls.branches().map(|it| &it.membership);
         if *device == self.device() {
-            let shown = calls().any(|it| it.is_disowned()).then_some(Out::Noticed);
-            return shown.or_else(|| self.plan().holder_out(self.card()?));
+            let shown = self.is_shown_out || calls().any(|it| it.is_disowned());
+            return shown.then_some(Out::Noticed).or_else(|| self.plan().holder_out(self.card()?));
         }
         let issuer = calls().map(|it| it.issuer(device)).find(|it| *it != Issuer::Unknown);
         // No stranger's notice counts against one whom our own organisation vouches for.

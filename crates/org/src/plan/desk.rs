@@ -42,6 +42,8 @@ pub enum PlanEdit {
     Close(Vec<Channel>),
     /// Vouches for somebody with no card, until the period is closed.
     Enrol(Newcomer),
+    /// Lets a device back in that only revoked deputies have revoked.
+    Reinstate(String),
 }
 
 /// A walk-in, as a deputy names them.
@@ -166,6 +168,7 @@ impl<'a> Desk<'a> {
         let acts = match edit {
             PlanEdit::Place(placings) => self.place(placings, random),
             PlanEdit::Revoke(who) => self.revoke(who).map_err(|fault| vec![fault]),
+            PlanEdit::Reinstate(who) => self.reinstate(who).map_err(|fault| vec![fault]),
             PlanEdit::Enrol(newcomer) => self.enrol(newcomer, random).map_err(|fault| vec![fault]),
             PlanEdit::Close(keeps) => self.close(keeps),
         };
@@ -339,8 +342,22 @@ impl<'a> Desk<'a> {
                 person.callsign
             ));
         }
-        let is_new = self.out(person).is_none();
+        // Another deputy's may become doubtful, and be lifted.
+        let mut binding = self.reading.revocations(&person.device);
+        let is_new = binding.all(|(_, deed)| deed.by.deputy != self.kit.commission.deputy);
         Ok(Vec::from_iter(is_new.then(|| Act::Revocation(subject(person)))))
+    }
+
+    fn reinstate(&self, who: &str) -> Result<Vec<Act>, String> {
+        let person = Index::of(self.people()).find(who)?;
+        let doubtful = self.reading.doubtful_revocations(&person.device).ok_or_else(|| {
+            format!(
+                "{} was revoked by a deputy in good standing, and needs a new card",
+                person.callsign
+            )
+        })?;
+        let lift = |despite| Act::Reinstatement { subject: subject(person), despite };
+        Ok(doubtful.into_iter().map(lift).collect())
     }
 
     fn close(&self, keeps: &[Channel]) -> Result<Vec<Act>, Vec<String>> {

@@ -6,7 +6,7 @@
 use muster_base::{DeviceId, Name};
 
 use super::{Reading, Topic};
-use crate::{Act, Card, DeedId, Period};
+use crate::{Act, Card, Deed, DeedId, Period};
 
 /// Why a device is out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -60,14 +60,35 @@ impl<'a> Reading<'a> {
 
     /// The causes that can end. A call drops such a device, and leaves no bar.
     pub(super) fn out_in_the_field(self, device: &DeviceId, issuer: Issuer) -> Option<Out> {
-        let revoked = self.revocations(device).next().map(Out::Revoked);
+        let revoked = self.revocations(device).next().map(|(id, _)| Out::Revoked(id));
         revoked.or_else(|| self.has_lapsed(device, issuer).then_some(Out::Lapsed))
     }
 
+    /// The revocations that keep `device` out, if the office has revoked all who signed them. Any of those may have
+    /// been a thief's, so a deputy can lift them.
+    pub fn doubtful_revocations(self, device: &DeviceId) -> Option<Vec<DeedId>> {
+        let doubtful = |(id, deed)| self.is_doubtful(deed).then_some(id);
+        self.revocations(device).map(doubtful).collect()
+    }
+
     /// Those that bind. None binds a deputy who has stood.
-    fn revocations(self, device: &DeviceId) -> impl Iterator<Item = DeedId> {
-        let all = self.plan.about(Topic::Lost(*device));
-        all.filter(move |(_, deed)| !self.is_void(deed) && !self.has_stood(device)).map(|it| it.0)
+    pub(super) fn revocations(self, device: &DeviceId) -> impl Iterator<Item = (DeedId, &'a Deed)> {
+        let all = move || self.plan.about(Topic::Lost(*device));
+        let is_lifted = move |id| {
+            all().any(|(_, deed)| {
+                matches!(deed.act, Act::Reinstatement { despite, .. } if despite == id)
+                    && !self.is_void(deed)
+            })
+        };
+        all().filter(move |(id, deed)| {
+            matches!(deed.act, Act::Revocation(_))
+                && !self.has_stood(device)
+                && !(self.is_doubtful(deed) && is_lifted(*id))
+        })
+    }
+
+    fn is_doubtful(self, revocation: &Deed) -> bool {
+        self.notices.revokes(&revocation.by.deputy)
     }
 
     /// No move outlasts the card, whoever has signed it, and whatever a closing keeps.

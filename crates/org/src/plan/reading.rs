@@ -82,9 +82,9 @@ impl<'a> Reading<'a> {
         self.plan.0.signed.keys().any(|(deputy, _)| self.notices.revokes(deputy))
     }
 
-    /// Whether the office has revoked whoever signed `deed`.
+    /// Whether the office has revoked whoever signed `deed`. That undoes no revocation.
     pub fn is_void(self, deed: &Deed) -> bool {
-        self.notices.revokes(&deed.by.deputy)
+        self.notices.revokes(&deed.by.deputy) && !matches!(deed.act, Act::Revocation(_))
     }
 
     /// Whether `device` has shown everybody that it is a deputy.

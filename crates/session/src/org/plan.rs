@@ -86,6 +86,7 @@ pub enum ChangeKind {
     Closing,
     Stand,
     Enrolment,
+    Reinstatement,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -107,7 +108,7 @@ pub struct Voided {
     pub deputy: String,
     /// Those whom it had put on a channel or taken off one.
     pub moved: BTreeSet<String>,
-    /// Those whom only its word kept out.
+    /// Those whom only its word keeps out.
     pub revoked: BTreeSet<String>,
     /// Whether it had closed a period.
     pub closed: bool,
@@ -144,6 +145,7 @@ impl Change {
             }
             Act::Revocation(_) => (ChangeKind::Revocation, vec![], vec![], None),
             Act::Enrolment { period, .. } => (ChangeKind::Enrolment, vec![], vec![], Some(period)),
+            Act::Reinstatement { .. } => (ChangeKind::Reinstatement, vec![], vec![], None),
             Act::Stand => (ChangeKind::Stand, vec![], vec![], None),
         };
         let period = period.map(|it| u32::from(*it) + 1);
@@ -172,14 +174,18 @@ impl Voided {
     pub fn all(plan: Reading) -> Vec<Self> {
         let mut all = BTreeMap::new();
         let live = plan.has_void_deeds().then(|| plan.live()).into_iter().flatten();
-        for Deed { by, act, .. } in live.filter(|deed| plan.is_void(deed)) {
+        let is_out = |deputy| plan.out(deputy, Issuer::Office) == Some(Out::Noticed);
+        for Deed { by, act, .. } in live.filter(|deed| is_out(&deed.by.deputy)) {
             let (deputy, (moved, revoked, closed)) = (by.callsign.to_string(), Default::default());
             let it = all.entry(by.deputy).or_insert(Self { deputy, moved, revoked, closed });
             match act {
-                Act::Revocation(lost) if plan.out(&lost.device, Issuer::Unknown).is_none() => {
+                Act::Revocation(lost)
+                    if plan.doubtful_revocations(&lost.device).is_some_and(|it| !it.is_empty())
+                        && !is_out(&lost.device) =>
+                {
                     it.revoked.insert(lost.callsign.to_string());
                 }
-                Act::Revocation(_) => {}
+                Act::Revocation(_) | Act::Reinstatement { .. } => {}
                 Act::Closing { .. } => it.closed = true,
                 _ => it.moved.extend(act.subject().map(|it| it.callsign.to_string())),
             }
@@ -238,6 +244,7 @@ impl fmt::Display for Change {
                     self.name.as_deref().unwrap_or_default()
                 )
             }
+            ChangeKind::Reinstatement => write!(f, "{by} let the device of {callsign} back in"),
             ChangeKind::Stand => write!(f, "{by} is a deputy, whom no other can revoke"),
         }
     }
@@ -286,7 +293,11 @@ impl fmt::Display for Voided {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "The office has revoked the deputy {}, so what it signed is void.", self.deputy)?;
         if !self.revoked.is_empty() {
-            write!(f, " Revoke these again, if they are lost: {}.", all(&self.revoked))?;
+            write!(
+                f,
+                " But these stay revoked: {}. A deputy's `muster revoke --undo` lets in one that is not lost.",
+                all(&self.revoked)
+            )?;
         }
         if !self.moved.is_empty() {
             write!(f, " It had moved {}.", all(&self.moved))?;

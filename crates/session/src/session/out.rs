@@ -16,9 +16,9 @@ impl From<Out> for Failure {
 }
 
 impl Session {
-    /// Why this device is out, if it has seen that signed. A notice that was shown in a call outlasts the call.
+    /// Why this device is out, if it has seen that signed.
     pub(super) fn own_out(&self, cx: &Context) -> Option<Out> {
-        self.plan.has_erased.then_some(Out::Noticed).or_else(|| cx.peer.out(&self.device))
+        cx.peer.out(&self.device)
     }
 
     /// Whether it is. It then shows no text, position or replay.

@@ -30,7 +30,7 @@ pub struct PlanWatch {
     /// What a deputy has been told is void.
     voided: Vec<Voided>,
     /// Whether the office's notice about this device has been seen in this run.
-    pub(super) has_erased: bool,
+    has_erased: bool,
 }
 
 struct PlanCommand {
@@ -137,7 +137,7 @@ impl Session {
             .iter_mut()
             .for_each(|log| valid.clone().for_each(|it| log.handle_deed(Change::of(it))));
         let concerns = |act: &Act| match act {
-            Act::Revocation(_) | Act::Closing { .. } => true,
+            Act::Revocation(_) | Act::Reinstatement { .. } | Act::Closing { .. } => true,
             _ => act.subject().is_some_and(|it| it.device == self.device),
         };
         let others = valid.filter(|it| it.by.deputy != self.device && concerns(&it.act));

@@ -1,0 +1,149 @@
+//! Every way of being out, against every place that asks.
+
+use muster_node::Home;
+
+use super::Office;
+use super::deputies::{gather, is_with, wait};
+use crate::support::{Device, Process};
+
+const ROSTER: &str = "name,callsign,channels,rights\nDee,D1,MED-1,deputy\nAnn,A1,MED-1,\n\
+                      Bo,B1,MED-1,\nEd,E1,MED-1,deputy\nWes,W1,MED-1,orders watch\n";
+const REVOKED: (i32, &str) = (40, "revoked");
+const LAPSED: (i32, &str) = (18, "not_on_card");
+
+/// Wes is in the call of the others, and Ann has a text of his.
+struct Team {
+    office: Office,
+    /// Dee, Ann, Bo and Ed.
+    others: [(Device, Process); 4],
+    wes: (Device, Process),
+    card: String,
+}
+
+impl Team {
+    /// A walk-in is vouched for by Dee, and put on the channel by Ed.
+    fn new(is_walk_in: bool) -> Self {
+        let office =
+            Office::new(&ROSTER.replace("Wes,W1", if is_walk_in { "Zed,Z1" } else { "Wes,W1" }));
+        let others = gather(&office, ["D1", "A1", "B1", "E1"]);
+        let [(dee, _), (ann, _), _, (ed, _)] = &others;
+        let mut wes = if is_walk_in {
+            let wes = Device::new("unknown");
+            let mut process = wes.start(&["walk-in", "--yes"]);
+            let code = process.until("plan", |it| it["plan"] == "code");
+            dee.ask(&["vouch", code["code"].as_str().unwrap(), "Wes", "--callsign", "W1"]);
+            wait(|| ed.words(&["plan"]).contains("W1"));
+            ed.ask(&["assign", "MED-1", "W1"]);
+            (wes, process)
+        } else {
+            let wes = office.member("W1");
+            let process = wes.up(&["--via", &address(dee)]).0;
+            (wes, process)
+        };
+        is_with(&mut wes.1, "MED-1", &["Dee", "Ann", "Bo", "Ed", "Wes"]);
+        wait(|| ann.words(&["status"]).contains("Wes (W1"));
+        wes.0.ask(&["text", "The bridge is open"]);
+        wait(|| ann.words(&["status"]).contains("The bridge is open"));
+        let card = Home::peek_card(&wes.0.home).unwrap().unwrap().text();
+        let card = office.file("wes.card", card.as_bytes());
+        Self { office, others, wes, card }
+    }
+
+    fn deputy(&self, request: &[&str]) {
+        self.others[0].0.ask(request);
+    }
+
+    /// The office revokes this card, and Ann is given the notice.
+    fn notice(&mut self, callsign: &str) {
+        let notice = self.office.revoke(callsign);
+        self.others[1].0.ask(&["notice", &notice]);
+        wait(|| self.others[3].0.words(&["notice"]).contains(callsign));
+    }
+
+    fn is_seated(&self) -> bool {
+        let status = self.others[1].0.ask(&["status"]);
+        status["calls"][0]["members"].as_array().unwrap().contains(&"Wes".into())
+    }
+
+    fn expect_out(self, (status, reason): (i32, &str)) {
+        let ((ann, _), (wes, _)) = (&self.others[1], &self.wes);
+        // The call, its texts, and the log.
+        wait(|| !self.is_seated());
+        wait(|| ann.words(&["status"]).contains("Text from revoked Wes"));
+        wait(|| ann.words(&["log"]).contains("[revoked] Wes (W1)"));
+        assert!(!ann.words(&["status"]).contains("Lost on"));
+
+        // Its own screens and commands.
+        wait(|| {
+            wes.ask(&["status"])[if status == LAPSED.0 { "lapsed" } else { "revoked" }] == true
+        });
+        assert!(!wes.words(&["status"]).contains("The bridge is open"));
+        wes.run(&["ring", "A1"]).fails(status, reason);
+        assert!(wes.run(&["order", "Go"]).exit() != 0 && wes.run(&["board"]).exit() != 0);
+        let doctor = || wes.command(&["doctor", "--no-sound"]).output().unwrap().status.code();
+        wait(|| doctor() == Some(status));
+
+        // The card, as a spare.
+        let Self { others: [_, (ann, anns), ..], card, office: _office, .. } = self;
+        let init = || ann.command(&["init", &card, "--replace"]).output().unwrap().status.code();
+        wait(|| init() == Some(status));
+        drop(anns);
+        ann.run(&["init", &card, "--replace"]).fails(status, reason);
+    }
+}
+
+fn address(device: &Device) -> String {
+    device.ask(&["status"])["listen"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn by_the_office_s_notice() {
+    let mut team = Team::new(false);
+    team.notice("W1");
+    team.expect_out(REVOKED);
+}
+
+#[test]
+fn by_a_deputy_s_revocation() {
+    let team = Team::new(false);
+    team.deputy(&["revoke", "W1"]);
+    team.expect_out(REVOKED);
+}
+
+#[test]
+fn by_that_of_a_deputy_whom_the_office_then_revokes() {
+    let mut team = Team::new(false);
+    team.deputy(&["revoke", "W1"]);
+    wait(|| team.wes.0.ask(&["status"])["revoked"] == true && !team.is_seated());
+    team.notice("D1");
+    team.expect_out(REVOKED);
+}
+
+#[test]
+fn by_the_end_of_a_walk_in_s_period_though_the_channel_is_kept() {
+    let team = Team::new(true);
+    team.deputy(&["close-period", "--keep", "MED-1"]);
+    team.expect_out(LAPSED);
+}
+
+#[test]
+fn by_the_revocation_of_the_deputy_who_vouched_though_another_has_assigned() {
+    let mut team = Team::new(true);
+    team.notice("D1");
+    team.expect_out(LAPSED);
+}
+
+#[test]
+fn until_a_deputy_lifts_what_a_revoked_one_has_signed() {
+    let mut team = Team::new(false);
+    team.wes.0.ask(&["via", &address(&team.others[3].0)]);
+    team.deputy(&["revoke", "W1"]);
+    wait(|| !team.is_seated() && team.others[3].0.ask(&["plan"])["revoked"][0] == "W1");
+    team.others[3].0.run(&["revoke", "--undo", "W1"]).fails(3, "not_possible");
+    team.notice("D1");
+    team.others[3].0.ask(&["revoke", "--undo", "W1"]);
+    wait(|| team.is_seated() && team.wes.0.ask(&["status"])["revoked"] != true);
+    team.wes.0.ask(&["text", "Back again"]);
+    let log = || team.others[1].0.words(&["log"]);
+    wait(|| log().lines().any(|it| it.contains("Back again") && it.contains("[verified] Wes")));
+}
