@@ -134,6 +134,20 @@ fn by_the_revocation_of_the_deputy_who_vouched_though_another_has_assigned() {
 }
 
 #[test]
+fn a_watch_ends_with_a_card_that_lacks_the_right() {
+    let Team { office, others: [_, (ann, _anns), ..], wes: (wes, process), .. } = Team::new(false);
+    let is_watched = || ann.ask(&["status"])["watched_by"][0].is_string();
+    wes.ask(&["board"]);
+    wait(is_watched);
+    drop(process);
+    office.enrol(ROSTER.replace("orders watch", ""));
+    wes.ask(&["init", &office.card("W1")]);
+    let _process = wes.up(&["--via", &address(&ann)]);
+    wes.run(&["board"]).fails(3, "not_possible");
+    wait(|| !is_watched());
+}
+
+#[test]
 fn until_a_deputy_lifts_what_a_revoked_one_has_signed() {
     let mut team = Team::new(false);
     team.wes.0.ask(&["via", &address(&team.others[3].0)]);

@@ -35,6 +35,14 @@ impl Peer {
         self.orders_mut().set_watching(&card, key, is_on)
     }
 
+    /// Ends the device's watch if its present card lacks the right, or is out.
+    pub fn review_watch(&mut self) {
+        let may = self.card().is_some_and(|it| it.may(crate::Right::Watch));
+        if !may || self.out(&self.device()).is_some() {
+            self.orders_mut().end_watch();
+        }
+    }
+
     /// The watches to which summaries would get from here, with this device's own.
     pub fn watches(&self) -> impl Iterator<Item = &Order> {
         let open =

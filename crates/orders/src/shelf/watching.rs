@@ -36,6 +36,16 @@ impl Shelf {
         Ok(())
     }
 
+    /// Ends this device's watch, which takes no right.
+    pub fn end_watch(&mut self) {
+        while let Some(held) =
+            self.own_watch().map(|it| it.order.id()).and_then(|id| self.get_mut(id))
+        {
+            (held.is_cleared, held.posts) = (true, Posts::default());
+            self.note_change(None);
+        }
+    }
+
     /// This device's watch, while that goes on.
     pub fn own_watch(&self) -> Option<&HeldOrder> {
         self.all()

@@ -59,6 +59,7 @@ impl Session {
     /// How every team stands. The first look begins the watch.
     pub fn board(&mut self, cx: &mut Context) -> Result<BoardReport, Failure> {
         let me = self.device;
+        cx.peer.review_watch();
         let is_new = !cx.peer.watches().any(|it| it.sender() == me);
         if is_new {
             cx.peer.set_watching(true)?;

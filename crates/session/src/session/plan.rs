@@ -95,6 +95,7 @@ impl Session {
         if is_noticed && !std::mem::replace(&mut self.plan.has_erased, true) {
             self.host.erase_secrets(cx);
         }
+        cx.peer.review_watch();
         if self.is_shut(cx) {
             self.stop_replay();
             self.standby.positions.forget_others();
