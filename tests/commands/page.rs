@@ -324,3 +324,22 @@ fn end_shift_asks_before_it_leaves_a_roll_call_that_nobody_can_be_told_is_over()
         assert_eq!(reply, if is_alone { asked } else { json!({"restarting": true}) });
     }
 }
+
+#[test]
+fn end_shift_takes_the_card_while_the_log_s_disk_hangs() {
+    use crate::bad_disk::{BadDisk, Fault};
+    let [ann, bob] = enrolled([("Ann", "A-1", "OPS"), ("Bob", "B-2", "OPS")]);
+    let disk = BadDisk::at(&ann.home.join("log"));
+    disk.begin(Fault::Stalled);
+    let mut anns = Process::spawn(disk.under(with_browser(&ann, &["up", "--no-discovery"]).0));
+    let address = anns.next("started")["listen"].as_str().unwrap().to_owned();
+    let _bobs = bob.up(&["--via", &address]).0;
+    anns.until("view", |it| it["members"].as_array().unwrap().len() == 2);
+    let mut socket = Page::of(&ann).open("settings");
+    socket.send(json!("end_shift").to_string().into()).unwrap();
+    eventually(|| (!ann.home.join("card").exists()).then_some(()));
+    // Its last rows are not given up.
+    disk.end(Fault::Stalled);
+    anns.next("started");
+    assert!(ann.words(&["log"]).contains("Bob"));
+}

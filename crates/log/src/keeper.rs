@@ -19,6 +19,7 @@ use muster_session::report::{AlertChange, OrderCountReport};
 
 use super::facts::{self, Facts};
 use super::orders::{self, ORDERS};
+use super::overdue::OverdueLog;
 use super::progress::Progress;
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
 use super::{Frames, LogEntry, Moment, Speaker, call_name};
@@ -66,6 +67,7 @@ pub struct LogKeeper {
     progress: Progress,
     unlogged: Receiver<BTreeSet<String>>,
     writer: Option<(SyncSender<ToWriter>, JoinHandle<()>)>,
+    overdue: OverdueLog,
 }
 
 /// Talk with no pause.
@@ -381,7 +383,13 @@ impl LogKeeper {
             progress,
             unlogged,
             writer: Some((notes, thread)),
+            overdue: OverdueLog::default(),
         })
+    }
+
+    /// Where its thread is left, if that has not ended soon after this is dropped.
+    pub fn overdue(&self) -> OverdueLog {
+        self.overdue.clone()
     }
 
     fn show(&mut self, branch_id: BranchId, device: DeviceId, kind: Paper, paper: LogEntry) {
@@ -479,7 +487,7 @@ impl Drop for LogKeeper {
         self.tell_of_talk();
         if let Some((notes, thread)) = self.writer.take() {
             drop(notes);
-            let _ = thread.join();
+            self.overdue.join_or_keep(thread);
         }
     }
 }

@@ -20,6 +20,7 @@ mod moment;
 mod noted;
 mod once;
 mod orders;
+mod overdue;
 mod papers;
 mod print;
 mod progress;
@@ -38,6 +39,7 @@ pub use self::command::LogCommand;
 pub use self::ics309::ReportCommand;
 pub use self::keeper::LogKeeper;
 use self::moment::Moment;
+pub use self::overdue::OverdueLog;
 use self::provenance::{Frames, Provenance};
 
 /// What the log calls a call of this title. Only [`NOWHERE`] has none.
