@@ -64,8 +64,14 @@ impl Knowledge {
             closed.into_iter().all(|closed| self.keeps_off(device, channel, closed))
         };
         let has_stood = self.deeds.iter().any(|it| it.act == Act::Stand && it.by.deputy == *device);
-        !self.noticed.contains(device)
-            && (has_stood || !self.about(device).any(|it| matches!(it.act, Act::Revocation(_))))
+        // An assignment does not say that it is a walk-in's.
+        let is_enrolled = self.deeds.iter().any(
+            |it| matches!(&it.act, Act::Enrolment { subject, .. } if subject.device == *device),
+        );
+        let is_out = self.noticed.contains(device)
+            || !has_stood && self.revokes(device)
+            || is_enrolled && self.has_lapsed(person);
+        !is_out
             && (person.on_card.contains(channel) && !offs.iter().any(goes_on)
                 || signed.deeds.iter().any(assigns))
     }
