@@ -65,14 +65,26 @@ impl Doctor {
             // A reader that has gone still gets the exit status.
             let _ = output.print(&report);
         };
-        if let Some(why) = crate::org::own_out(&home) {
-            let (what, remedy) = match why {
-                muster_node::Out::Lapsed => ("has ended", "Sign in with a deputy again."),
-                _ => ("is revoked", "Ask the office for a new one."),
-            };
-            let check = Check::ok("card", format!("This device's card {what}."));
-            tell(Report::Check(check.fail(Failure::from(why).reason, remedy)));
-        }
+        let card = |what: &str, reason, remedy| Check::ok("card", what).fail(reason, remedy);
+        let check = match crate::org::own_out(&home) {
+            Ok(None) => None,
+            Ok(Some(muster_node::Out::Lapsed)) => Some(card(
+                "This device's card has ended.",
+                Reason::NotOnCard,
+                "Sign in with a deputy again.",
+            )),
+            Ok(Some(_)) => Some(card(
+                "This device's card is revoked.",
+                Reason::Revoked,
+                "Ask the office for a new one.",
+            )),
+            Err(Failure { reason, message, .. }) => Some(card(
+                &muster_session::wording::sentence(&message),
+                reason,
+                "No peer starts until that is mended.",
+            )),
+        };
+        check.into_iter().for_each(|check| tell(Report::Check(check)));
         let (target, mut given) = (address.clone().unwrap_or_default(), Vec::from_iter(address));
         for via in self.network.via() {
             match network::addresses(&via) {

@@ -106,9 +106,9 @@ pub fn check_card(path: &Path, text: &str) -> Result<Card, Failure> {
     out(path, &card)?.map_or(Ok(card), |why| Err(why.into()))
 }
 
-/// Why the home's own card is out, if it has been told.
-pub fn own_out(path: &Path) -> Option<Out> {
-    out(path, &own_card(path).ok()?).ok()?
+/// Why the home's own card is out, if it has been told. It fails, as a peer would, if what says so cannot be read.
+pub fn own_out(path: &Path) -> Result<Option<Out>, Failure> {
+    Home::peek_card(path)?.map_or(Ok(None), |card| out(path, &card))
 }
 
 /// By all that the home holds, as a device and as an office.
@@ -247,7 +247,13 @@ fn save(path: &Path, notices: &[Notice]) -> Result<(), Failure> {
         Ok(home) => {
             let kept = Vec::from_iter(notices.iter().cloned().map(Kept::Notice));
             let saved = Store::new(home.calls()?).keep(&kept);
-            Ok(saved.map_err(|error| HomeError::Io(path.to_owned(), error))?)
+            let failed = |error| HomeError::Io(path.to_owned(), error);
+            saved.map_err(failed)?;
+            // As its peer would have, had that been running.
+            if own_out(path)? == Some(Out::Noticed) {
+                Home::erase_secrets(path).map_err(failed)?;
+            }
+            Ok(())
         }
         Err(HomeError::InUse(_)) => {
             let mut output = Printer::new(false, false);

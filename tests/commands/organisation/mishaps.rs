@@ -69,6 +69,18 @@ fn the_doctor_fails_a_device_whose_card_is_revoked() {
     assert!(ann.command(&doctor).output().unwrap().status.success());
     ann.ask(&["notice", &notice]);
     assert_eq!(ann.command(&doctor).output().unwrap().status.code(), Some(40));
+    assert!(muster_node::Home::peek_card(&ann.home).unwrap().unwrap().is_erased());
+}
+
+#[test]
+fn the_doctor_fails_a_device_whose_card_is_damaged() {
+    let ann = Office::new(ROSTER).member("A1");
+    let card = std::fs::read(ann.home.join("card")).unwrap();
+    std::fs::write(ann.home.join("card"), &card[..60]).unwrap();
+    let mut doctor =
+        ann.run(&["doctor", "--no-sound", "--no-discovery", "--listen", "127.0.0.1:0"]);
+    assert_eq!(doctor.until("check", |it| it["check"] == "card")["grade"], "failed");
+    assert_ne!(doctor.exit(), 0);
 }
 
 #[test]
