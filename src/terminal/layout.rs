@@ -80,9 +80,10 @@ impl Rows {
         }
         match &view.sheet {
             Sheet::Invitation(invitation) => self.invitation(invitation, height),
-            Sheet::Board(picked) => view.board().into_iter().for_each(|it| {
-                self.board(scene, it, (*picked, &mut view.page.borrow_mut()), height)
-            }),
+            Sheet::Board(picked) => match view.board() {
+                Some(it) => self.board(scene, it, (*picked, &mut view.page.borrow_mut()), height),
+                None => self.texts(scene, &[], &mut view.page.borrow_mut(), height),
+            },
             Sheet::SafetyCodes(call) => self.safety_codes(call),
             _ => {
                 scene.notices.iter().for_each(|notice| self.text(&format!("! {notice}"), bold()));

@@ -313,6 +313,11 @@ impl TerminalView {
             (KeyCode::Char(letter @ ('y' | 'n' | 'a' | 'd' | 'k' | 'j')), _) => {
                 self.sheet = Sheet::Answer(Answer::new(letter, self.offer(letter)))
             }
+            // An order needs no call.
+            (KeyCode::Char('b'), _) => {
+                self.page.take();
+                self.sheet = Sheet::Board(None);
+            }
             (KeyCode::Char('m'), Some(_)) => self.act(Gesture::Dial(Dial::ClearMissed)),
             (KeyCode::Char('c'), Some(_)) => self.sheet = Sheet::Dial(String::new()),
             (KeyCode::Char(digit @ '1'..='9'), Some(desk)) => {

@@ -1,6 +1,7 @@
 //! Orders, from the command to the count, the record and the air.
 
 mod counting;
+mod heard;
 mod saved;
 
 use std::fs;
@@ -182,6 +183,12 @@ fn an_audit_shows_orders_and_their_ends_only_as_they_were_signed() {
     }
 }
 
+/// A sample of PCMU.
+fn expand(code: &u8) -> i16 {
+    let size = (((i16::from(!code & 15) << 3) + 132) << (!code >> 4 & 7)) - 132;
+    if code & 128 == 0 { -size } else { size }
+}
+
 #[test]
 fn a_gateway_airs_an_order_s_voice_and_is_not_waited_for() {
     let ([ann, bo, _cy], _peers, _) = incident();
@@ -194,10 +201,6 @@ fn a_gateway_airs_an_order_s_voice_and_is_not_waited_for() {
     save_tune(&file);
     ann.ask(&["order", "Listen", "--to", "MED", "--voice", file.to_str().unwrap()]);
 
-    let expand = |code: &u8| {
-        let size = (((i16::from(!code & 15) << 3) + 132) << (!code >> 4 & 7)) - 132;
-        if code & 128 == 0 { -size } else { size }
-    };
     let (mut aired, mut packet) = (Vec::new(), [0; 1_500]);
     air.set_read_timeout(Some(PATIENCE)).unwrap();
     while !notes(&aired, 8_000).windows(TUNE.len()).any(|it| it == TUNE) {

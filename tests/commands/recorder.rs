@@ -38,7 +38,7 @@ fn inspect(file: &Path) -> String {
 }
 
 /// At 8 kHz.
-fn decode(file: &Path) -> Vec<i16> {
+pub fn decode(file: &Path) -> Vec<i16> {
     let mut ffmpeg = Command::new("ffmpeg");
     ffmpeg
         .args(["-nostdin", "-v", "error", "-i"])

@@ -1,5 +1,6 @@
 //! The live screen, in a terminal that pastes, stalls and is closed.
 
+mod orders;
 mod stale;
 
 use std::fs::{self, File};

@@ -94,7 +94,7 @@ fn card(held: &OrderState) -> Card {
     let (text, at) = (order.text.clone().unwrap_or_default(), clock(order.time));
     let to = words::addressees(&order.to);
     let from = format!("ORDER from {} to {to}, {at}", words::sender(order));
-    let text = if held.disowned { format!("{text}\n{}", words::DISOWNED) } else { text };
+    let text = if held.disowned { format!("{}\n{text}", words::DISOWNED) } else { text };
     let (mood, headline, detail, choice) = match (words::ending(held), &held.count) {
         (Some(ending), _) => {
             let headline = format!("The order of {at} is over. {ending}");

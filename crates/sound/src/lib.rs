@@ -340,13 +340,13 @@ impl Sound {
                 ToPlay::Tone(tone) => ears.sound(tone),
                 ToPlay::Urgent(speaker) => ears.handle_urgent(speaker),
                 ToPlay::Replay(clip) => ears.replay(clip),
-                ToPlay::Announce(clip) => ears.announce(clip),
+                ToPlay::Announce(clip) => ears.announce(clip, self.options.kind() == Kind::Person),
             }
         }
         let mix = ears.play_mix();
         self.tell_of_replays(ears);
         self.tell_of_lost_words(ears);
-        if mix.mono != [0.0; BLOCK] || ears.is_replaying() {
+        if mix.mono != [0.0; BLOCK] || ears.is_replaying() || ears.is_announcing() {
             self.inbox.need.renew();
         }
         self.radio.as_ref().map_or(mix, |radio| Mix::centred(radio.air(self, &mix.mono)))

@@ -12,7 +12,7 @@ use muster_session::failure::{Failure, Reason};
 use muster_session::message::Message;
 use muster_session::ports::{Decoded, Label, Recording, SoundPort};
 use muster_session::report::{Condition, SoundPart, SoundState};
-use muster_voice::{Clip, Route, Talk, Tone};
+use muster_voice::{Announcement, Clip, Route, Talk, Tone};
 
 use super::radio::Radio;
 use super::recorder::fresh_nonce;
@@ -48,6 +48,12 @@ impl SoundPort for Sound {
     fn announce(&self, clip: Option<Arc<Clip>>) {
         self.need.renew();
         let _ = self.inbox.try_send(ToPlay::Announce(clip));
+    }
+
+    fn air(&self, order: Option<Announcement>) {
+        self.radio.as_ref().expect("it is asked only of a radio").announce(order);
+        self.need.renew();
+        self.inbox.need.renew();
     }
 
     fn handle_frame(&self, came: Time, speaker: DeviceId, frame: Frame, route: Route) {
@@ -144,6 +150,7 @@ impl SoundPort for Sound {
     }
 
     fn handle_urgent(&self, speaker: DeviceId) {
+        self.radio.iter().for_each(Radio::handle_urgent);
         let _ = self.inbox.try_send(ToPlay::Urgent(speaker));
     }
 

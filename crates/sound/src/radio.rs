@@ -14,7 +14,7 @@ use muster_node::{Time, now};
 use muster_session::failure::Failure;
 use muster_session::ports::SoundPort;
 use muster_session::report::{Condition, RadioState, Report, SoundPart};
-use muster_voice::{BLOCK, BLOCK_TIME, Block, Duplex, RadioEvent};
+use muster_voice::{Announcement, BLOCK, BLOCK_TIME, Block, Duplex, RadioEvent};
 
 use self::keyer::Keyer;
 pub use self::keyer::{KEYER_VERB, serve_as_keyer};
@@ -63,6 +63,14 @@ impl Radio {
         lock(&self.duplex).takes_talk()
     }
 
+    pub(super) fn announce(&self, order: Option<Announcement>) {
+        lock(&self.duplex).announce(order);
+    }
+
+    pub(super) fn handle_urgent(&self) {
+        lock(&self.duplex).handle_urgent();
+    }
+
     /// From what the call plays to what the radio is given. The key is held only while this is called.
     pub(super) fn air(&self, sound: &Sound, block: &Block) -> Block {
         let faults = sound.faults();
@@ -83,6 +91,12 @@ impl Radio {
         let block = duplex.air(now(), block, is_keyed && !is_cut_off);
         if let FarSide::Rig(keyer) = &self.far_side {
             keyer.hold(duplex.wants_key() && !is_mute);
+        }
+        if let Some((session, number)) = sound.session.get().zip(duplex.poll_announced()) {
+            session.post(move |session, cx| session.handle_aired(cx, number));
+        }
+        if duplex.has_order() {
+            sound.inbox.need.renew();
         }
         let unaired = duplex.take_unaired();
         if let Some(session) = sound.session.get().filter(|_| !unaired.is_empty()) {

@@ -70,6 +70,11 @@ impl Clip {
         self.0.iter().map(|(number, _)| *number)
     }
 
+    /// Its frames, each after its number.
+    pub fn into_frames(self) -> impl Iterator<Item = (u32, Box<[u8]>)> {
+        self.0.into_iter()
+    }
+
     /// All its sound.
     pub fn samples(self: Arc<Self>) -> impl Iterator<Item = f32> {
         let mut player = Player::new(self);

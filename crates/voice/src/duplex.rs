@@ -9,7 +9,7 @@ use std::time::Duration;
 use muster_base::{Time, ms};
 
 use crate::squelch::Squelch;
-use crate::{BLOCK, Block};
+use crate::{Announcement, BLOCK, Block};
 
 const SILENCE: Block = [0.0; BLOCK];
 /// The blocks from before a sound that go with it, in either direction.
@@ -40,6 +40,9 @@ pub struct Duplex {
     before: VecDeque<Block>,
     /// Its talk, each block with when it was played.
     waiting: VecDeque<(Time, Block)>,
+    /// The order that is to be aired, in a transmission of its own, and the number of the last that has been.
+    order: Option<Announcement>,
+    announced: Option<u64>,
     key: Option<Key>,
     /// The transmitter has timed out, and the call has not been silent since.
     is_locked_out: bool,
@@ -72,6 +75,8 @@ struct Key {
     reached: Option<Time>,
     /// It has run on over a pause of the call, which waiting talk leaves out.
     spans_a_pause: bool,
+    /// It is down for an order, and the call's talk waits.
+    is_for_order: bool,
 }
 
 impl Key {
@@ -114,6 +119,8 @@ impl Duplex {
             talk: Squelch::default(),
             before: VecDeque::new(),
             waiting: VecDeque::new(),
+            order: None,
+            announced: None,
             key: None,
             is_locked_out: false,
             has_dropped: false,
@@ -140,7 +147,7 @@ impl Duplex {
         self.unconfirmed.retain(|(at, _)| is_keyed && now - *at < UNNOTICED);
         self.note_stall(now);
         let is_clear = now >= self.clear_at;
-        if self.key.is_none() && !self.waiting.is_empty() && is_clear {
+        if self.key.is_none() && (!self.waiting.is_empty() || self.order.is_some()) && is_clear {
             // A key that is still down from the last time may be about to come up.
             self.key = (!is_keyed).then_some(Key {
                 first_up: None,
@@ -148,6 +155,7 @@ impl Duplex {
                 sounded_at: now,
                 reached: None,
                 spans_a_pause: false,
+                is_for_order: self.waiting.is_empty(),
             });
             self.deaf_until = now + RECOVERY;
         }
@@ -162,21 +170,36 @@ impl Duplex {
             // Several talks that only together outlast the limit go on in another transmission.
             let must_rest = key.spans_a_pause && held + TAIL >= self.limit;
             let has_more = !self.waiting.is_empty() && !must_rest;
-            if held >= self.limit && !must_rest {
+            let is_ready = key.up.is_some_and(|at| now - at >= self.lead);
+            let is_over = now - key.sounded_at >= TAIL;
+            if key.is_for_order {
+                // One that outlasts the limit goes on in another transmission.
+                let order =
+                    self.order.as_mut().filter(|it| !it.has_ended && held + TAIL < self.limit);
+                match order {
+                    Some(order) if is_ready => (aired, key.sounded_at) = (order.next_block(), now),
+                    Some(_) if is_keyed || is_clear => {}
+                    None if !is_over => {}
+                    _ => {
+                        self.key = None;
+                        self.announced = self.order.take_if(|it| it.has_ended).map(|it| it.number);
+                    }
+                }
+            } else if held >= self.limit && !must_rest {
                 while self.waiting.front().is_some_and(|next| key.goes_on_with(next)) {
                     key.take(&mut self.waiting);
                     lost.extend(key.reached);
                 }
                 (self.key, self.is_locked_out) = (None, self.waiting.is_empty());
                 self.events.push_back(RadioEvent::TimedOut);
-            } else if key.up.is_some_and(|at| now - at >= self.lead) && has_more {
+            } else if is_ready && has_more {
                 (aired, key.sounded_at) = (key.take(&mut self.waiting), now);
                 self.unconfirmed.extend(key.reached.map(|played| (now, played)));
-            } else if !has_more && now - key.sounded_at >= TAIL || !is_keyed && !is_clear {
+            } else if !has_more && is_over || !is_keyed && !is_clear {
                 self.key = None;
             }
         }
-        if aired.is_none()
+        if self.key.as_ref().is_none_or(|it| it.is_for_order || aired.is_none())
             && let Some((at, _)) = self.waiting.pop_front_if(|(at, _)| now - *at > STALE)
         {
             lost.push(at);
@@ -191,8 +214,34 @@ impl Duplex {
 
     /// The transmitter has failed, and may not have sent what it was last given.
     pub fn handle_failure(&mut self) {
+        self.order.iter_mut().for_each(Announcement::rewind);
         let doubtful = std::mem::take(&mut self.unconfirmed);
         self.note_unaired(doubtful.into_iter().map(|(_, played)| played));
+    }
+
+    /// Airs an order in the place of any other, however long it must wait for the frequency and for talk. `None` only stops that one.
+    pub fn announce(&mut self, order: Option<Announcement>) {
+        self.order = order;
+    }
+
+    /// Whether an order waits, or is being aired.
+    pub fn has_order(&self) -> bool {
+        self.order.is_some()
+    }
+
+    /// The number of an order that has just been aired whole.
+    pub fn poll_announced(&mut self) -> Option<u64> {
+        self.announced.take()
+    }
+
+    /// The call's talk is urgent. An order that is on the air gives way, and begins again later.
+    pub fn handle_urgent(&mut self) {
+        if let Some(key) =
+            self.key.as_mut().filter(|it| it.is_for_order && !self.waiting.is_empty())
+        {
+            key.is_for_order = false;
+            self.order.iter_mut().for_each(Announcement::rewind);
+        }
     }
 
     /// When the call played the oldest talk that has yet to be aired.

@@ -41,8 +41,8 @@ pub struct Ears {
     /// Until when each speaker's frames are an urgent press.
     urgent: BTreeMap<DeviceId, Samples>,
     replay: Option<(Player, Fader, Samples)>,
-    /// The voice of an order.
-    announcement: Option<Player>,
+    /// The voice of an order, and whether talk is lowered under it.
+    announcement: Option<(Player, bool)>,
     /// For each replay that has ended, whether all of it was played.
     replayed: VecDeque<bool>,
 }
@@ -77,9 +77,14 @@ impl Ears {
         self.replayed.extend(old.map(|_| false));
     }
 
-    /// Plays the voice of an order in the place of any other, or stops it. Only an urgent press is not lowered under it.
-    pub fn announce(&mut self, clip: Option<Arc<Clip>>) {
-        self.announcement = clip.map(Player::new);
+    /// Plays the voice of an order in the place of any other, or stops it. If it `lowers_talk`, it spares only an urgent press.
+    pub fn announce(&mut self, clip: Option<Arc<Clip>>, lowers_talk: bool) {
+        self.announcement = clip.map(|it| (Player::new(it), lowers_talk));
+    }
+
+    /// Whether such a voice is being played.
+    pub fn is_announcing(&self) -> bool {
+        self.announcement.is_some()
     }
 
     /// Whether a clip is being played.
@@ -117,7 +122,7 @@ impl Ears {
     /// The next 10 ms. It never clips, however many speak.
     pub fn play_mix(&mut self) -> Mix {
         let mut own = std::array::from_fn(|_| self.tones.pop_front().unwrap_or(0.0));
-        self.announcement.take_if(|player| !player.play(&mut own));
+        self.announcement.take_if(|(player, _)| !player.play(&mut own));
         let mut mix = Mix::centred(own);
         self.urgent.retain(|_, until| self.now < *until);
         self.speakers.retain(|_, (buffer, _)| self.now - buffer.arrived_at < REMEMBER);
@@ -126,8 +131,8 @@ impl Ears {
             buffer.play(self.now, &mut block);
             block
         }));
-        let hears_urgent =
-            self.announcement.is_some() || self.speaking().any(|it| self.urgent.contains_key(&it));
+        let hears_urgent = matches!(self.announcement, Some((_, true)))
+            || self.speaking().any(|it| self.urgent.contains_key(&it));
         let hears_chosen = self.speaking().any(|it| self.speakers[&it].1.route().is_chosen);
         let gains = |route: Route| match (hears_urgent, hears_chosen && !route.is_chosen) {
             (true, _) => route.gains.map(|gain| gain * UNDER_URGENT),

@@ -6,6 +6,7 @@
 //!
 //! Samples are mono `f32` from -1 to 1, at [`RATE`].
 
+mod announcement;
 mod backlog;
 mod clip;
 mod codec;
@@ -28,6 +29,7 @@ mod talk;
 mod tone;
 mod wav;
 
+pub use announcement::Announcement;
 pub use backlog::Backlog;
 pub use clip::Clip;
 pub use codec::FRAME_BYTES;

@@ -25,7 +25,10 @@ impl Rows {
         for card in &shown {
             let mut detail = printable(&card.detail);
             if let Some((end, _)) = detail.char_indices().nth(MAX_DETAIL) {
-                detail.replace_range(end.., "\u{2026} (b shows all)");
+                match view.sheet {
+                    Sheet::Board(_) => detail = "Its words are below.".into(),
+                    _ => detail.replace_range(end.., "\u{2026} (b shows all)"),
+                }
             }
             self.banner(&Banner::new(card.mood, &card.headline, detail));
             let keys = card.choices.iter().zip(['k', 'j']).filter_map(|(choice, letter)| {
@@ -91,14 +94,20 @@ impl Rows {
             ));
         }
         self.text(&scene.notes.position, ContentStyle::new());
-        self.texts(board, page, height);
+        self.texts(scene, &board.texts, page, height);
     }
 
-    /// The newest that fit, unless that would pass over one that is unread.
-    fn texts(&mut self, board: &BoardScene, page: &mut TextPage, height: usize) {
+    /// The newest that fit, unless that would pass over one that is unread. The cards that are cut short follow, whole.
+    pub(super) fn texts(
+        &mut self,
+        scene: &Scene,
+        all: &[TextRow],
+        page: &mut TextPage,
+        height: usize,
+    ) {
         let mut spans = Vec::new();
         let mut texts = Rows { width: self.width, rows: Vec::new() };
-        for TextRow { row, text, read, .. } in &board.texts {
+        for TextRow { row, text, read, .. } in all {
             let start = texts.rows.len();
             texts.text(&format!("{}, {}", row.who, row.detail), bold());
             let indented =
@@ -108,10 +117,15 @@ impl Rows {
                 .extend(textwrap::wrap(&printable(text), indented).into_iter().map(String::from));
             spans.push((start..texts.rows.len(), &row.id, *read));
         }
+        let cards_at = texts.rows.len();
+        let cards = scene.notes.cards.iter().enumerate();
+        for (_, card) in cards.filter(|(at, it)| *at >= MAX_CARDS || is_long(it)) {
+            texts.banner(&Banner::new(card.mood, &card.headline, printable(&card.detail)));
+        }
         let room = height.saturating_sub(self.rows.len() + 1);
         let tail = texts.rows.len().saturating_sub(room);
         let unread = spans.iter().find(|(.., read)| !read).map(|(rows, ..)| rows.start);
-        let top = page.top.or(unread).unwrap_or(tail).min(tail);
+        let top = page.top.or(unread).unwrap_or(cards_at).min(tail);
         let drawn = top..texts.rows.len().min(top + room);
         let seen = spans.iter().filter(|(rows, _, read)| !read && drawn.contains(&(rows.end - 1)));
         let seen = seen.map(|it| it.1.clone()).collect();
@@ -119,6 +133,11 @@ impl Rows {
         let down = if top < tail { "   PageDown: later" } else { "" };
         self.text(&format!("Texts{up}{down}"), bold());
         self.rows.extend(texts.rows.drain(drawn.clone()));
-        *page = TextPage { top: (top < tail).then_some(top), drawn, seen };
+        let stays = top < tail || cards_at < tail;
+        *page = TextPage { top: stays.then_some(top), drawn, seen };
     }
+}
+
+fn is_long(card: &Card) -> bool {
+    printable(&card.detail).chars().count() > MAX_DETAIL
 }

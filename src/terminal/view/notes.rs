@@ -110,16 +110,18 @@ impl TerminalView {
             KeyCode::Char('e' | 'w') => self.handle_alert_key(key),
             KeyCode::Char('t') => self.sheet = Sheet::Text(call, name, String::new()),
             KeyCode::Char('v') => self.act(note(NoteRequest::Replay(None))),
-            KeyCode::Char('b') => {
-                self.page.take();
-                self.sheet = Sheet::Board(None);
-            }
             _ => {}
         }
     }
 
     /// The board stays open for its own keys. `picked` is a transmission's number.
     pub(super) fn handle_board_key(&mut self, mut picked: Option<u32>, key: KeyCode) {
+        if matches!(key, KeyCode::PageUp | KeyCode::PageDown) {
+            let TextPage { top, drawn, .. } = self.page.get_mut();
+            let earlier = drawn.start.saturating_sub(drawn.len());
+            *top = Some(if key == KeyCode::PageUp { earlier } else { drawn.end });
+            return self.sheet = Sheet::Board(picked);
+        }
         let Some(BoardScene { call, talks, texts, .. }) = self.board().cloned() else { return };
         let is_sharing = self.scene.as_ref().is_some_and(|scene| scene.notes.sharing);
         let request = match key {
@@ -128,15 +130,6 @@ impl TerminalView {
                 let step = if key == KeyCode::Up { talks.len().saturating_sub(1) } else { 1 };
                 picked =
                     talks.get(at.map_or(0, |at| (at + step) % talks.len())).map(|it| it.number);
-                None
-            }
-            KeyCode::PageUp | KeyCode::PageDown => {
-                let TextPage { top, drawn, .. } = self.page.get_mut();
-                *top = Some(if key == KeyCode::PageUp {
-                    drawn.start.saturating_sub(drawn.len())
-                } else {
-                    drawn.end
-                });
                 None
             }
             KeyCode::Enter | KeyCode::Char('v') => Some(NoteRequest::Replay(picked)),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use jiff::Timestamp;
 use muster_node::{BranchId, Context, DeviceId, Frame, Kind, Time};
-use muster_voice::{Clip, Route, Talk, Tone};
+use muster_voice::{Announcement, Clip, Route, Talk, Tone};
 
 use crate::failure::Failure;
 use crate::message::Message;
@@ -27,6 +27,9 @@ pub trait SoundPort: Send + Sync {
     /// Plays the voice of an order to the same listeners, whatever is muted, or stops it.
     fn announce(&self, clip: Option<Arc<Clip>>);
 
+    /// Has [its radio](Self::has_radio) air an order once it can, or not after all. [`Session::handle_aired`] follows.
+    fn air(&self, _order: Option<Announcement>) {}
+
     /// Queues a frame that `came` at some time. If the output has stalled, it is dropped.
     fn handle_frame(&self, came: Time, speaker: DeviceId, frame: Frame, route: Route);
 
@@ -41,7 +44,7 @@ pub trait SoundPort: Send + Sync {
     /// Takes the bitrate level that a call asks for as it is given the frame of this `sequence`.
     fn step(&self, sequence: u32, bytes: usize);
 
-    /// Takes whether the person is in any call, and whether somebody is there to hear the one that is
+    /// Takes whether the person is in any call or an order sounds, and whether somebody is there to hear the one that is
     /// talked on. It is told on each change, and at least once a second.
     fn handle_calls(&self, has_calls: bool, has_company: bool);
 

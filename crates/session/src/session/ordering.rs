@@ -1,6 +1,7 @@
 //! Orders to the whole organisation, as the person meets them: the news, the count and the log.
 
 mod acknowledging;
+mod recording;
 mod requests;
 mod sounding;
 
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    Context, DeviceId, HeldOrder, NoteId, Order, OrderCount, OrderId, OrderNews, Time,
+    CallStatus, Context, DeviceId, HeldOrder, NoteId, Order, OrderCount, OrderId, OrderNews, Time,
 };
 
 use self::requests::OrderWaiter;
@@ -38,6 +39,8 @@ pub struct Ordering {
     revoked: BTreeSet<DeviceId>,
     waiters: Vec<OrderWaiter>,
     sounding: Sounding,
+    /// Those whose voice the recorder has been given.
+    recorded: BTreeSet<OrderId>,
 }
 
 /// The count of one of this device's own.
@@ -78,7 +81,11 @@ impl Session {
     }
 
     /// Counts, logs and sounds. Gives when it is next due.
-    pub(super) fn review_orders(&mut self, cx: &mut Context) -> Option<Time> {
+    pub(super) fn review_orders(
+        &mut self,
+        cx: &mut Context,
+        statuses: &[CallStatus],
+    ) -> Option<Time> {
         if !std::mem::replace(&mut self.ordering.has_begun, true) {
             let early = std::mem::take(&mut self.ordering.early);
             // The last life may have ended before it told of one.
@@ -101,7 +108,8 @@ impl Session {
         let me = self.device;
         let own = shelf.all().filter(|it| it.is_shown && it.order.sender() == me);
         let counts = own.filter_map(|held| self.review_count(cx, held)).min();
-        let sounds = self.ordering.sounding.review(cx.now, shelf, self.sound.as_deref());
+        self.record_orders(cx);
+        let sounds = self.sound_orders(cx, statuses);
         if self.has_unsaved_counts() {
             cx.peer.save_orders();
         }

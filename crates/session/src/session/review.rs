@@ -35,7 +35,7 @@ impl Session {
         self.review_talk(cx);
         let dues = [
             self.review_notes(cx, &statuses),
-            self.review_orders(cx),
+            self.review_orders(cx, &statuses),
             self.review_plan(cx),
             self.review_hearing(cx, &statuses),
             self.review_board(cx, &statuses),

@@ -125,7 +125,7 @@ impl Session {
                 && matches!(status.phase, Phase::Live | Phase::CutOff)
                 && status.view.as_ref().is_some_and(|view| view.seats.len() > 1)
         });
-        sound.handle_calls(!calls.is_empty(), has_company);
+        sound.handle_calls(!calls.is_empty() || self.is_sounding_an_order(), has_company);
         // No screen would show that the microphone is open there.
         if statuses.iter().any(|it| Some(it.branch_id) == talk.selected() && self.is_hidden(it)) {
             talk.mute();

@@ -71,3 +71,18 @@ fn a_replay_ends_by_itself_or_when_somebody_speaks_but_not_for_a_silent_micropho
     assert!(matches!(end(&[0.0; 3 * SECOND]), Some((true, 1_900..=2_100))));
     assert!(matches!(end(&[vec![0.0; SECOND], vowel(2)].concat()), Some((false, 1_000..=1_150))));
 }
+
+#[test]
+fn talk_is_lowered_under_an_order_only_where_somebody_listens() {
+    let heard = |lowers_talk: Option<bool>| {
+        let (mut ears, silence) = (Ears::default(), Clip::pack(&[0.0; 3 * SECOND]));
+        lowers_talk.inspect(|it| ears.announce(Some(Clip::unpack(&silence).into()), *it));
+        let period = |frame| {
+            ears.handle_frame(BOB, frame);
+            [ears.play(), ears.play()].concat()
+        };
+        level(&Vec::from_iter(encode(&vowel(2)).into_iter().flat_map(period))[SECOND..])
+    };
+    let [usual, at_a_person, at_a_recorder] = [None, Some(true), Some(false)].map(heard);
+    assert!(at_a_person < usual / 4.0 && at_a_recorder > usual * 0.95);
+}

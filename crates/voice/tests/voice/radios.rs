@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use muster_base::ms;
 use muster_voice::RadioEvent::{self, *};
-use muster_voice::{BLOCK, Block, Duplex};
+use muster_voice::{Announcement, BLOCK, Block, Clip, Duplex};
 
 use crate::signal::*;
 
@@ -168,4 +168,80 @@ fn the_lead_in_of_sound_that_was_held_back_is_as_old_as_that() {
     });
     let dates = Vec::from_iter(heard.filter(|it| it.2).map(|it| it.0));
     assert!(dates.len() == 50 && dates.iter().all(|it| *it < at(1_000)), "{dates:?}");
+}
+
+/// What a radio airs of an order of 3 s that it is given at block 100, in a transmission of `limit` ms at most.
+#[derive(Default)]
+struct Airing {
+    talk: Range<usize>,
+    busy: Range<usize>,
+    rig_is_down: Range<usize>,
+    cancel_at: Option<usize>,
+    is_urgent: bool,
+    limit: Option<u64>,
+}
+
+impl Airing {
+    /// Gives when each block of the order was aired, the call's words that were, and when it was said to be done.
+    fn run(self) -> (Vec<usize>, Vec<usize>, Vec<usize>) {
+        let voice = Vec::from_iter((0..300 * BLOCK).map(|at| 0.3 * (at as f32 / 3.0).sin()));
+        let voice = std::sync::Arc::new(Clip::unpack(&Clip::pack(&voice)));
+        let mut duplex = Duplex::new(ms(300), ms(self.limit.unwrap_or(120_000)));
+        let (mut order, mut words, mut done) = (Vec::new(), Vec::new(), Vec::new());
+        for now in 0..9_000 {
+            let time = at(now * 10);
+            let is_keyed = duplex.wants_key() && !self.rig_is_down.contains(&now);
+            let block = |is_loud| if is_loud { word(now) } else { [0.0; BLOCK] };
+            (now == 100).then(|| duplex.announce(Some(Announcement::new(7, Some(voice.clone())))));
+            (Some(now) == self.cancel_at).then(|| duplex.announce(None));
+            (self.is_urgent && self.talk.contains(&now)).then(|| duplex.handle_urgent());
+            let aired = duplex.air(time, &block(self.talk.contains(&now)), is_keyed);
+            duplex.hear(time, (time, &block(self.busy.contains(&now))), None);
+            match number(&aired).filter(|it| aired == word(*it)) {
+                Some(word) => words.push(word),
+                None => order.extend(aired.iter().any(|it| it.abs() > 0.1).then_some(now)),
+            }
+            done.extend(duplex.poll_announced().map(|_| now));
+        }
+        assert!(!duplex.wants_key());
+        (order, words, done)
+    }
+}
+
+/// The siren and the voice.
+const WHOLE: Range<usize> = 330..340;
+
+#[test]
+fn an_order_waits_for_a_busy_frequency_or_a_lost_rig_and_counts_once_it_is_aired() {
+    let waits = [
+        Airing { busy: 0..5_000, ..Airing::default() },
+        Airing { rig_is_down: 0..5_000, ..Airing::default() },
+    ];
+    for (order, _, done) in waits.map(Airing::run) {
+        assert!(order[0] > 5_000 && WHOLE.contains(&order.len()));
+        assert!(done.len() == 1 && done[0] > order[order.len() - 1]);
+    }
+    let (order, _, done) = Airing { rig_is_down: 300..1_000, ..Airing::default() }.run();
+    assert!(WHOLE.contains(&order.iter().filter(|at| **at > 1_000).count()) && done.len() == 1);
+    let (order, _, done) = Airing { limit: Some(2_000), ..Airing::default() }.run();
+    assert!(WHOLE.contains(&order.len()) && done.len() == 1);
+}
+
+#[test]
+fn nothing_of_an_order_is_aired_after_its_cancel() {
+    for busy in [0..0, 0..2_000] {
+        let (order, _, done) = Airing { busy, cancel_at: Some(300), ..Airing::default() }.run();
+        assert!(order.iter().all(|at| *at < 300) && done.is_empty());
+    }
+}
+
+#[test]
+fn an_order_and_talk_take_turns_and_an_urgent_press_goes_first() {
+    for (talk, is_urgent) in [(50..400, false), (200..600, false), (200..600, true)] {
+        let (order, words, done) =
+            Airing { talk: talk.clone(), is_urgent, ..Airing::default() }.run();
+        assert_eq!(words, Vec::from_iter(talk.clone()));
+        let last_play = order.iter().filter(|at| !is_urgent || **at > talk.end).count();
+        assert!(WHOLE.contains(&last_play) && done.len() == 1);
+    }
 }
