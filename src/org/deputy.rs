@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
-use muster_node::{Card, Channel, Home, Name, Newcomer, Notices, Placing, Plan, PlanEdit};
+use muster_node::{Card, Channel, Desk, Home, Name, Newcomer, Notices, Placing, Plan, PlanEdit};
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::plan::{Overview, PlanReport};
 use muster_session::report::Report;
@@ -100,7 +100,7 @@ impl DeputyCommand {
         let edit = match self {
             Self::Assign { file: Some(file), from, only, .. } => {
                 let (edit, left_out) =
-                    of_sheet(&files::read(&file, Reason::BadRoster)?, &from, only)?;
+                    of_sheet(&home, &files::read(&file, Reason::BadRoster)?, &from, only)?;
                 left_out.into_iter().try_for_each(|it| output.print(&Report::Plan(it)))?;
                 edit
             }
@@ -129,16 +129,23 @@ impl DeputyCommand {
 
 /// What the sheet in `text` asks for, and which of its rows are left out.
 pub fn of_sheet(
+    home: &Path,
     text: &str,
     from: &[Channel],
     only: bool,
 ) -> Result<(PlanEdit, Option<PlanReport>), Failure> {
-    let sheet = roster::sheet(text).map_err(|problem| {
+    let (card, plan, notices) = saved(home)?;
+    let desk =
+        Desk::new(&card, plan.read(&notices)).map_err(|it| Reason::NotPossible.because(it))?;
+    let sheet = roster::sheet(text, |it| desk.knows(it), desk.is_somebody());
+    let sheet = sheet.map_err(|problem| {
         Reason::BadRoster.because(format!("nobody was moved, because of the sheet:\n  {problem}"))
     })?;
     let placings = sheet.placings.into_iter().map(|it| Placing { off: from.to_vec(), only, ..it });
-    let left_out = Some(sheet.left_out).filter(|it| !it.is_empty());
-    Ok((PlanEdit::Place(placings.collect()), left_out.map(|rows| PlanReport::LeftOut { rows })))
+    let (rows, passed_over) = (sheet.left_out, sheet.passed_over);
+    let is_whole = rows.is_empty() && passed_over.is_empty();
+    let left_out = (!is_whole).then_some(PlanReport::LeftOut { rows, passed_over });
+    Ok((PlanEdit::Place(placings.collect()), left_out))
 }
 
 pub fn overview(home: &Path) -> Result<PlanReport, Failure> {

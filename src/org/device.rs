@@ -102,7 +102,11 @@ fn last_name(home: &Path) -> Option<Name> {
 
 /// The card in `text`, unless the home at `path` knows it to be out.
 pub fn check_card(path: &Path, text: &str) -> Result<Card, Failure> {
-    let card: Card = text.parse().map_err(bad_card)?;
+    let mut card: Card = text.parse().map_err(bad_card)?;
+    // A QR code has only a part of a card with rights.
+    if let Ok(Some(held)) = Home::peek_card(path) {
+        card = card.completed_by(&held);
+    }
     out(path, &card)?.map_or(Ok(card), |why| Err(why.into()))
 }
 

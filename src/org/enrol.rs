@@ -6,8 +6,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use muster_node::{
-    Card, Channel, Credential, Entry, Folder, MAX_MEMBERS, Name, PaperError, Person, Register,
-    Right, Rights, Teams,
+    Card, Channel, Credential, DeviceId, Entry, Folder, MAX_MEMBERS, Name, PaperError, Person,
+    Register, Right, Rights, Teams,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{
@@ -28,6 +28,8 @@ const NOTICES: &str = "revoked.notices";
 struct Standing {
     /// The card in its file, if the register lacks that.
     unrecorded: Option<Credential>,
+    /// The rights of the card in its file, with its device.
+    had: Option<(DeviceId, Rights)>,
     is_recorded: bool,
     is_new: bool,
     /// Its holder has another, and is owed this one.
@@ -50,7 +52,7 @@ pub fn enrol(
     let (register, folder) = (&office.register, office.folder());
     let ((given, mut handed, drawn), listed) = beside(
         || (by_callsign(register), Handed::read(folder), Drawn::read(folder)),
-        || roster::parse(&text, register.channels()),
+        || roster::parse(&text, register.channels(), register.taken_up()),
     );
     let listed = listed.and_then(|it| Ok((namesakes::check(&it.people, register)?, it)));
     let (namesakes, Roster { people, rights, left_out, other_statuses }) =
@@ -101,6 +103,7 @@ pub fn enrol(
             None => was_other.unwrap_or_else(|| lacks_a_channel(&card)),
         };
         let is_new = earlier.is_none() && !is_changed;
+        let had = earlier.as_ref().map(|it| (it.credential().device, it.rights()));
         let unrecorded = earlier.map(|it| it.credential().clone()).filter(|it| !register.has(it));
         let is_recorded = unrecorded.is_none() && register.has(card.credential());
         let is_handed = was_other == Some(false) && !is_changed;
@@ -111,6 +114,7 @@ pub fn enrol(
             card,
             Standing {
                 unrecorded,
+                had,
                 is_recorded,
                 is_new,
                 is_changed,
@@ -138,6 +142,8 @@ pub fn enrol(
     // The folder may know of cards that a restored register does not.
     let earlier = standings.iter().filter_map(|it| it.unrecorded.as_ref());
     earlier.for_each(|credential| office.register.record(credential));
+    let had = standings.iter().filter_map(|it| it.had);
+    had.for_each(|(device, rights)| office.register.record_rights(device, rights));
     let (still_valid, (page, (strays, channels))) = beside(
         || leftovers(&office.register, cards.iter(), &left_out),
         || beside(|| sheet::page(&cards), || (roster::strays(&people), head_counts(&cards))),

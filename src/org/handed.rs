@@ -88,8 +88,6 @@ fn callsign(card: &Card) -> String {
 fn digest(card: &Card) -> String {
     match card.warrant() {
         None => Digest::of("muster handed card", card.credential()).to_string(),
-        Some(it) => {
-            Digest::of("muster handed card", &(card.credential(), it, card.teams())).to_string()
-        }
+        Some(_) => Digest::of("muster handed card", card.text().as_str()).to_string(),
     }
 }

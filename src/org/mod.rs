@@ -190,7 +190,7 @@ impl EnrolmentCommand {
                 Office::open(&home)?.revoke(&who.join(" "), out.as_deref())
             }
             Self::Org(OrgCommand::Take { plan, roster, out, period, .. }) => {
-                let taken = take::take(&Office::open(&home)?, (&plan, period), &roster, &out)?;
+                let taken = take::take(&mut Office::open(&home)?, (&plan, period), &roster, &out)?;
                 return tell(Report::Plan(taken));
             }
             Self::Org(OrgCommand::Backup { file, .. }) => {

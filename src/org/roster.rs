@@ -3,6 +3,7 @@
 mod channels;
 mod columns;
 mod plan;
+mod rewrite;
 mod sheet;
 mod spaces;
 mod status;
@@ -19,7 +20,8 @@ use muster_session::org::news::LeftOut;
 use self::channels::Known;
 use self::columns::Columns;
 pub use self::plan::{declared, plan};
-pub use self::sheet::{sheet, with_channels};
+pub use self::rewrite::with_channels;
+pub use self::sheet::sheet;
 use self::status::Status;
 pub use self::strays::strays;
 use self::swaps::Order;
@@ -45,6 +47,7 @@ pub struct Roster {
     pub other_statuses: BTreeMap<String, usize>,
 }
 
+#[derive(Clone)]
 struct Row {
     /// As a spreadsheet numbers it.
     number: usize,
@@ -60,7 +63,12 @@ impl Row {
 }
 
 /// Everybody on the roster, or what is wrong with it. If any channels are `declared`, there are no others.
-pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Roster, String> {
+/// Those that are `taken_up` from deputies are read as they stand.
+pub fn parse(
+    text: &str,
+    declared: &BTreeSet<Channel>,
+    taken_up: &BTreeSet<Channel>,
+) -> Result<Roster, String> {
     let text = lines(text)?;
     let header = Columns::find(&text)?;
     let mut rows = rows(&text, header.delimiter);
@@ -89,7 +97,7 @@ pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Roster, String>
     });
     let (shapes, known) = beside(
         || HashSet::<_>::from_iter(rows.iter().map(|row| shape(header.callsign(row)))),
-        || Known::new(rows.iter().map(|row| header.channels(row)), declared),
+        || Known::new(rows.iter().map(|row| header.channels(row)), declared, taken_up),
     );
     let mut first_use = HashMap::new();
     // Sorting a sheet can move its header down among the people.

@@ -26,7 +26,9 @@ impl DeputyAct {
         let (edit, left_out) = match self {
             Self::Show => (None, None),
             Self::Sign(edit) => (Some(edit), None),
-            Self::Sheet(text, only) => of_sheet(&text, &[], only).map(|it| (Some(it.0), it.1))?,
+            Self::Sheet(text, only) => {
+                of_sheet(home, &text, &[], only).map(|it| (Some(it.0), it.1))?
+            }
         };
         let mut done = Vec::from_iter(left_out.map(|it| it.to_string()));
         if let Some(edit) = edit {

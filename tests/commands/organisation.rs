@@ -7,6 +7,7 @@ mod paperwork;
 mod periods;
 mod plans;
 mod rights;
+mod taking;
 
 use std::collections::BTreeMap;
 use std::fs;

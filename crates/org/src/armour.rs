@@ -80,6 +80,26 @@ impl Letters {
         (0..before.len()).any(|at| decode::<T>(kind, &before[at..]).is_some())
     }
 
+    /// Whether a paper of that `kind` begins right after the first of the kind `after`, with its label cut or damaged.
+    pub fn has_remains<T: DeserializeOwned>(&self, after: &str, kind: &str) -> bool {
+        let start = |kind| format!("{}{}", label(kind), char::from(VERSION));
+        let rest = self.0.split_once(&start(after)).and_then(|(_, rest)| {
+            rest.get(letter_count(body_length(rest.as_bytes())?)..).filter(|it| !it.is_empty())
+        });
+        rest.is_some_and(|rest| {
+            let mut bodies = (0..start(kind).len() + 4).filter_map(|at| rest.as_bytes().get(at..));
+            start(kind).starts_with(rest) || bodies.any(|it| decode::<T>(kind, it).is_some())
+        })
+    }
+
+    /// Takes `word` out, wherever it stands.
+    pub fn without(mut self, word: &str) -> Self {
+        while let Some(at) = self.0.rfind(word) {
+            self.0.replace_range(at..at + word.len(), "");
+        }
+        self
+    }
+
     /// The one whole paper of that kind, however often it stands here.
     pub fn read<T: Serialize + DeserializeOwned>(
         &self,
@@ -143,14 +163,20 @@ pub(crate) fn is_cut_short<T: DeserializeOwned>(kind: &str, line: &str) -> bool 
 }
 
 fn decode<T: DeserializeOwned>(kind: &str, letters: &[u8]) -> Option<T> {
-    let head = BASE32_NOPAD.decode(letters.get(..GROUP_LETTERS)?).ok()?;
-    let length = usize::try_from(u32::from_be_bytes(*head.first_chunk()?))
-        .ok()
-        .filter(|it| *it < letters.len())?;
-    let letters = letters.get(..framed(length) / GROUP_BYTES * GROUP_LETTERS)?;
+    let length = body_length(letters)?;
+    let letters = letters.get(..letter_count(length))?;
     let bytes = Zeroizing::new(BASE32_NOPAD.decode(letters).ok()?);
     let (checked, check) = bytes.split_last_chunk()?;
     (*check == checksum(kind, checked)).then(|| wire::decode(&checked[LENGTH_BYTES..][..length]))?
+}
+
+fn body_length(letters: &[u8]) -> Option<usize> {
+    let head = BASE32_NOPAD.decode(letters.get(..GROUP_LETTERS)?).ok()?;
+    usize::try_from(u32::from_be_bytes(*head.first_chunk()?)).ok().filter(|it| *it < letters.len())
+}
+
+fn letter_count(body: usize) -> usize {
+    framed(body) / GROUP_BYTES * GROUP_LETTERS
 }
 
 fn framed(body: usize) -> usize {

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::card::CardContent;
-use crate::kit::{Kit, wrapping_key};
+use crate::kit::{Kit, secret_in_the_field, wrapping_key};
 use crate::{
-    Card, Channel, Commission, Credential, Entry, Listed, Notice, OrgId, PaperError, Rights,
-    Secret, Teams, Warrant, armour,
+    Assignment, Card, Channel, Commission, Credential, Entry, Listed, Notice, OrgId, PaperError,
+    Rights, Secret, Teams, Warrant, armour,
 };
 
 const KIND: &str = "key";
@@ -24,6 +24,8 @@ const KIND: &str = "key";
 pub struct Authority {
     name: Name,
     key: Identity,
+    /// The channels that deputies made and the office has taken up. They keep the secrets that they had.
+    pub(crate) taken_up: BTreeSet<Channel>,
 }
 
 /// One row of a roster.
@@ -40,7 +42,7 @@ pub struct Person {
 impl Authority {
     /// The organisation that `seed`, which is secret and random, founds.
     pub fn new(name: Name, seed: &[u8; 32]) -> Self {
-        Self { name, key: Identity::from_seed(seed) }
+        Self { name, key: Identity::from_seed(seed), taken_up: BTreeSet::new() }
     }
 
     /// The public half of the key.
@@ -110,7 +112,7 @@ impl Authority {
         let kit = Kit {
             commission: Commission::new(*device, callsign.clone(), &self.key),
             office_secrets: office_secrets.collect(),
-            field_secret: Secret::from_digest(self.derive("muster field secret", &())),
+            field_secret: self.field_secret(),
             roster,
         };
         card.with_kit(Some(kit))
@@ -136,7 +138,20 @@ impl Authority {
 
     /// That of a channel, or of the whole organisation.
     fn secret_of(&self, channel: Option<&Channel>) -> Secret {
-        Secret::from_digest(self.derive("muster shared secret", &channel))
+        match channel.filter(|it| self.taken_up.contains(it)) {
+            Some(channel) => secret_in_the_field(&self.field_secret(), channel),
+            None => Secret::from_digest(self.derive("muster shared secret", &channel)),
+        }
+    }
+
+    fn field_secret(&self) -> Secret {
+        Secret::from_digest(self.derive("muster field secret", &()))
+    }
+
+    /// Whether `on`, which assigns the holder of `entry`, is to a channel of a deputy's own making.
+    pub(crate) fn is_of_the_field(&self, entry: &Entry, on: &Assignment) -> bool {
+        let key = wrapping_key(&self.seed_of(&entry.name, &entry.callsign, entry.issue));
+        key.open(&on.secret) == Some(secret_in_the_field(&self.field_secret(), &on.channel))
     }
 
     fn derive(&self, purpose: &str, value: &impl Serialize) -> Digest {

@@ -1,26 +1,19 @@
 //! All that one person gets from their organisation.
 
+mod text;
+
 use std::fmt;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use muster_base::{Identity, Name};
 use serde::{Deserialize, Serialize};
-use zeroize::{Zeroize, Zeroizing};
+use zeroize::Zeroize;
 
 use crate::kit::{Kit, wrapping_key};
 use crate::teams::HeadCounts;
 use crate::{
-    Channel, Credential, Deed, Notice, OrgId, PaperError, Pass, Reading, Right, Rights, Secret,
-    Teams, Warrant, armour,
+    Channel, Credential, Deed, Notice, OrgId, Pass, Reading, Right, Rights, Secret, Teams, Warrant,
 };
-
-const KIND: &str = "card";
-const WARRANT: &str = "warrant";
-const TEAMS: &str = "list";
-const HEAD_COUNTS: &str = "teams";
-const WRAPPING: &str = "wrapping";
-const KIT: &str = "kit";
 
 /// A device's key, its credential, and the secrets of its channels and its organisation. Whoever
 /// holds it is that person. Clones share one copy.
@@ -218,51 +211,18 @@ impl Card {
         notice.is_from(self.organisation())
     }
 
-    /// The card as one word of text.
-    pub fn text(&self) -> Zeroizing<String> {
-        let teams = self.teams().map(|it| armour::write(TEAMS, it));
-        let heads = || self.head_counts().map(|it| armour::write(HEAD_COUNTS, it));
-        let teams = teams.or_else(heads).unwrap_or_default();
-        let kit = self.kit().map(|it| armour::write(KIT, it)).unwrap_or_default();
-        let key =
-            self.wrapping_key.as_ref().map(|it| armour::write(WRAPPING, it)).unwrap_or_default();
-        Zeroizing::new([self.short_text().as_str(), &teams, &kit, &key].concat())
+    /// Whether it has rights, and lacks what only its whole [`Self::text`] has for them.
+    pub fn is_short(&self) -> bool {
+        self.warrant.is_some() && !self.has_teams()
     }
 
-    /// The same without the teams or a deputy's kit, which would not fit a QR code.
-    pub fn short_text(&self) -> Zeroizing<String> {
-        let warrant = self.warrant().map(|it| armour::write(WARRANT, it)).unwrap_or_default();
-        Zeroizing::new([armour::write(KIND, &*self.content).as_str(), &warrant].concat())
-    }
-}
-
-/// Finds the card in a file or a message, and checks that it is what its organisation signed.
-impl FromStr for Card {
-    type Err = PaperError;
-
-    fn from_str(text: &str) -> Result<Self, PaperError> {
-        let letters = armour::Letters::of(text);
-        let content: CardContent = letters.read(KIND)?;
-        let warrant: Option<Warrant> = letters.read_if_there(WARRANT)?;
-        let teams = letters.read_if_there(TEAMS)?;
-        let head_counts = letters.read_if_there(HEAD_COUNTS)?.map(Arc::new);
-        let kit: Option<Kit> = letters.read_if_there(KIT)?;
-        let key = letters.read_if_there(WRAPPING)?;
-        let (identity, credential) = (Identity::from_seed(&content.seed), &content.credential);
-        let sound = credential.device == identity.device()
-            && credential.channels.len() == content.channel_secrets.len()
-            && credential.is_signed()
-            && kit.iter().all(|it| it.commission.is_for(credential))
-            && (warrant.iter())
-                .all(|it| it.device == credential.device && it.is_from(credential.organisation));
-        sound
-            .then(|| {
-                Self { head_counts, ..Self::new(content, identity) }
-                    .with(warrant, teams)
-                    .with_kit(kit)
-                    .with_wrapping_key(key)
-            })
-            .ok_or(PaperError::Forged(KIND))
+    /// The same, but if it is short, with what it lacks from `held`, an earlier card of its device.
+    pub fn completed_by(self, held: &Self) -> Self {
+        if !self.is_short() || held.credential().device != self.credential().device {
+            return self;
+        }
+        let kit = held.kit.clone().filter(|_| self.may(Right::Deputy));
+        Self { teams: held.teams.clone(), head_counts: held.head_counts.clone(), kit, ..self }
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{Channel, Entry, OrgId, Secret};
 
 const PURPOSE: &str = "muster commission";
 
-/// The secret paper that follows a deputy's card.
+/// The secret part of a deputy's card.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Kit {
     pub commission: Commission,
@@ -54,9 +54,8 @@ pub(crate) struct ShortCommission {
 
 impl Kit {
     pub fn secret_of(&self, channel: &Channel) -> Secret {
-        let of_the_field =
-            || Secret::from_digest(self.field_secret.derive("muster field", channel));
-        self.office_secrets.get(channel).cloned().unwrap_or_else(of_the_field)
+        let of_the_office = self.office_secrets.get(channel).cloned();
+        of_the_office.unwrap_or_else(|| secret_in_the_field(&self.field_secret, channel))
     }
 
     pub fn wrapping_key_of_walk_in(&self, device: &DeviceId) -> Secret {
@@ -83,6 +82,11 @@ impl ShortCommission {
     pub fn is_from(&self, organisation: OrgId, deputy: &DeviceId) -> bool {
         organisation.signed(PURPOSE, &(deputy, self.callsign), &self.signature)
     }
+}
+
+/// That of a channel which a deputy has made.
+pub(crate) fn secret_in_the_field(field_secret: &Secret, channel: &Channel) -> Secret {
+    Secret::from_digest(field_secret.derive("muster field", channel))
 }
 
 /// What secrets are wrapped with for a device. The office can work it out too, and old cards have one.

@@ -5,17 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use muster_base::DeviceId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Authority, Card, Channel, Entry, MAX_NOTICES, Notice, Notices, PaperError, Person, Rights,
-    armour,
+    Assignment, Authority, Card, Channel, Entry, MAX_NOTICES, Notice, Notices, PaperError, Person,
+    Rights, armour,
 };
 
 const KIND: &str = "register";
 const PLAN: &str = "declaration";
 const RIGHTS: &str = "rights";
+const TAKEN_UP: &str = "takenup";
+/// Ends a register that has either of those two. A release that would drop them takes it for a later version's lists.
+const FENCE: &str = "MUSTERREGISTER2WITHMORE";
 
 /// The organisation's key and its two lists. Both only grow, so any two copies merge into one.
 #[derive(Debug)]
@@ -77,6 +81,29 @@ impl Register {
     /// Replaces [`Self::channels`].
     pub fn declare(&mut self, channels: BTreeSet<Channel>) {
         self.plan = Plan { edition: self.plan.edition.saturating_add(1), channels };
+    }
+
+    /// The channels that deputies made, and that [`Self::take_up`] has made the office's.
+    pub fn taken_up(&self) -> &BTreeSet<Channel> {
+        &self.authority.taken_up
+    }
+
+    /// Lets cards have the channels of these assignments, each of the holder of a card. One that a deputy has made
+    /// keeps its secret, so that it stays one call, unless cards for it are out already.
+    pub fn take_up<'a>(&mut self, assigned: impl Iterator<Item = (&'a Entry, &'a Assignment)>) {
+        let carded = BTreeSet::from_iter(self.issued.values().flat_map(|it| &it.channels));
+        let mut undeclared = BTreeSet::new();
+        for (entry, on) in assigned {
+            if !carded.contains(&on.channel) && self.authority.is_of_the_field(entry, on) {
+                self.authority.taken_up.insert(on.channel.clone());
+            }
+            if !self.plan.channels.is_empty() && !self.plan.channels.contains(&on.channel) {
+                undeclared.insert(on.channel.clone());
+            }
+        }
+        if !undeclared.is_empty() {
+            self.declare(&self.plan.channels | &undeclared);
+        }
     }
 
     /// A person's first card that is not revoked. It depends on nothing else that is remembered.
@@ -151,30 +178,37 @@ impl Register {
         other.notices.iter().for_each(|notice| self.recall(notice));
         other.issued().for_each(|entry| self.record(entry));
         self.plan.merge(&other.plan);
+        self.authority.taken_up.extend(other.taken_up().iter().cloned());
         other.rights.iter().for_each(|(device, rights)| self.record_rights(*device, *rights));
+    }
+
+    /// The same for a backup that this is about to replace. The channels that are declared here stand, if any ever were.
+    pub fn supersede(&mut self, backup: &Self) {
+        let own = self.plan.clone();
+        self.merge(backup);
+        if own.edition > 0 && own.channels != self.plan.channels {
+            self.declare(own.channels);
+        }
     }
 
     /// The key on a line of its own, so that it outlives damage to the lists, and then the lists.
     pub fn text(&self) -> Zeroizing<String> {
         let lists = (self.issued().collect::<Vec<_>>(), self.notices.iter().collect::<Vec<_>>());
-        let plan = match self.plan.edition {
-            0 => String::new(),
-            _ => format!("{}\n", *armour::write(PLAN, &self.plan)),
-        };
-        let rights = match self.rights.len() {
-            0 => String::new(),
-            _ => format!("{}\n", *armour::write(RIGHTS, &self.rights)),
-        };
-        Zeroizing::new(
-            [&self.authority.text(), "\n", &plan, &rights, &armour::write(KIND, &lists), "\n"]
-                .concat(),
-        )
+        let line = |paper: Zeroizing<String>| format!("{}\n", *paper);
+        let plan = (self.plan.edition > 0).then(|| line(armour::write(PLAN, &self.plan)));
+        let rights = (!self.rights.is_empty()).then(|| line(armour::write(RIGHTS, &self.rights)));
+        let taken_up = Some(self.taken_up()).filter(|it| !it.is_empty());
+        let taken_up = taken_up.map(|it| line(armour::write(TAKEN_UP, it)));
+        let fence = (rights.is_some() || taken_up.is_some()).then(|| format!("{FENCE}\n"));
+        let rest = [plan, rights, taken_up, Some(line(armour::write(KIND, &lists))), fence];
+        let rest = String::from_iter(rest.into_iter().flatten());
+        Zeroizing::new([&self.authority.text(), "\n", &rest].concat())
     }
 
     /// Reads all that [`Self::text`] wrote, once or several times. Lists that are gone or damaged
     /// would bring revoked cards back.
     pub fn read_whole(text: &str) -> Result<Self, PaperError> {
-        let letters = armour::Letters::of(text);
+        let letters = armour::Letters::of(text).without(FENCE);
         let mut register = Self::new(Authority::read(&letters)?);
         let copies = letters.read_all::<(Vec<Entry>, Vec<Notice>)>(KIND);
         if copies.is_empty() {
@@ -185,17 +219,25 @@ impl Register {
             issued.into_iter().for_each(|entry| register.note(entry));
             notices.into_iter().for_each(|notice| _ = register.notices.insert(notice));
         }
-        let plans = letters.read_all::<Plan>(PLAN);
-        if plans.is_empty() && letters.has_body::<Plan>(PLAN, KIND) {
-            return Err(PaperError::Damaged(PLAN));
-        }
-        for plan in plans {
-            register.plan.merge(&plan?);
-        }
-        for rights in letters.read_all::<BTreeMap<DeviceId, Rights>>(RIGHTS) {
-            rights?.into_iter().for_each(|(device, rights)| register.record_rights(device, rights));
-        }
+        extras::<Plan>(&letters, PLAN)?.iter().for_each(|plan| register.plan.merge(plan));
+        let rights = extras::<BTreeMap<DeviceId, Rights>>(&letters, RIGHTS)?.into_iter().flatten();
+        rights.for_each(|(device, rights)| register.record_rights(device, rights));
+        let taken_up = extras::<BTreeSet<Channel>>(&letters, TAKEN_UP)?;
+        register.authority.taken_up.extend(taken_up.into_iter().flatten());
         Ok(register)
+    }
+}
+
+/// The papers of a kind that may stand before the lists. One whose label is damaged is not taken for absent.
+fn extras<T: DeserializeOwned>(
+    letters: &armour::Letters,
+    kind: &'static str,
+) -> Result<Vec<T>, PaperError> {
+    match letters.read_all(kind) {
+        none if none.is_empty() && letters.has_body::<T>(kind, KIND) => {
+            Err(PaperError::Damaged(kind))
+        }
+        found => found.into_iter().collect(),
     }
 }
 

@@ -1,6 +1,4 @@
 //! What an organisation lets a device do, beyond talking on its channels.
-//!
-//! A warrant is a paper of its own that follows the card, so a release that knows of none still reads that card.
 
 use std::fmt;
 use std::str::FromStr;

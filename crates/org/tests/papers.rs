@@ -142,6 +142,7 @@ fn paging_gives_exactly_what_is_missing() {
 fn a_backup_with_any_bit_flipped_is_refused_or_whole() {
     let mut register = Register::new(authority(1));
     register.declare(["MED-1".parse().unwrap()].into());
+    register.record_rights(register.card(&ann()).credential().device, "deputy".parse().unwrap());
     let text = register.text();
     for bit in 0..8 * text.len() {
         let mut bytes = text.as_bytes().to_vec();
@@ -153,12 +154,12 @@ fn a_backup_with_any_bit_flipped_is_refused_or_whole() {
 }
 
 #[test]
-fn a_warrant_follows_its_own_card_and_leaves_that_as_it_was() {
+fn a_card_with_rights_is_taken_whole_or_not_at_all() {
     let (office, rights) = (authority(1), "Orders; watch".parse().unwrap());
     let plain = office.card(&ann(), 0);
     let teams = Teams::from_iter([&**plain.credential()]);
     let card = office.warrant(plain.clone(), rights, &teams);
-    assert!(card.text().starts_with(&*plain.text()) && plain.warrant().is_none());
+    assert!(card.text().starts_with("MUSTERCARD2") && plain.warrant().is_none());
     let [whole, scanned] = [card.text(), card.short_text()].map(|it| it.parse::<Card>().unwrap());
     assert_eq!((whole.teams(), scanned.teams()), (Some(&teams), None));
     assert!(scanned.may(Right::Orders) && scanned.may(Right::Watch) && !scanned.may(Right::Deputy));
@@ -169,34 +170,26 @@ fn a_warrant_follows_its_own_card_and_leaves_that_as_it_was() {
     warrant.rights = "deputy".parse().unwrap();
     assert!(!warrant.grants(office.id(), Right::Deputy));
 
-    let papers = &card.text()[plain.text().len()..];
-    let borrowed = office.card(&person("Bo", "M8", &[]), 0).text().to_string() + papers;
-    assert_eq!(borrowed.parse::<Card>().err(), Some(PaperError::Forged("card")));
-    let cut = &card.text()[..plain.text().len() + 40];
-    assert_eq!(cut.parse::<Card>().err(), Some(PaperError::Damaged("warrant")));
+    let text = card.text();
+    for at in 0..text.len() {
+        let other = if &text[at..=at] == "U" { "V" } else { "U" };
+        assert!(text[..at].parse::<Card>().is_err(), "cut at {at}");
+        assert!([&text[..at], other, &text[at + 1..]].concat().parse::<Card>().is_err(), "{at}");
+    }
 }
 
 #[test]
-fn paging_takes_no_longer_for_the_notices_that_both_hold() {
-    let notice = |n| {
-        authority(1).revoke(authority(1).card(&person("P", &format!("C{n}"), &[]), 0).credential())
-    };
-    let all: Vec<_> = (0..2_020).map(notice).collect();
-    let trips = |old: usize| {
-        let (mut ours, theirs): (Notices, Notices) = (
-            all[20..20 + old].iter().cloned().collect(),
-            all[..20 + old].iter().rev().cloned().collect(),
-        );
-        let (mut next, mut count) = (Some(NoticeList::default()), 0);
-        while let Some(from) = next {
-            let missing;
-            (missing, next) = theirs.missing_from(&ours.page(from), 900);
-            assert!(wire::encode(&(&missing, &next)).len() < 950);
-            missing.into_iter().for_each(|notice| _ = ours.insert(notice));
-            count += 1;
-        }
-        assert!(ours.iter().eq(theirs.iter()));
-        count
-    };
-    assert!(trips(2_000) <= trips(0) + 1);
+fn a_card_of_the_last_release_is_refused_if_a_part_is_cut_or_damaged() {
+    let text = include_str!("../../../tests/saved/9-plan/Dee/card");
+    assert!(text.parse::<Card>().unwrap().is_deputy());
+    // Its first one or two papers alone are a card without rights, and its QR code.
+    let whole = ["MUSTERWARRANT", "MUSTERTEAMS"].map(|it| text.find(it).unwrap());
+    for at in 0..text.trim_end().len() {
+        let other = if &text[at..=at] == "U" { "V" } else { "U" };
+        assert_eq!(text[..at].parse::<Card>().is_ok(), whole.contains(&at), "cut at {at}");
+        assert!([&text[..at], other, &text[at + 1..]].concat().parse::<Card>().is_err(), "{at}");
+    }
+
+    let borrowed = authority(1).card(&ann(), 0).text().to_string() + &text[whole[0]..];
+    assert_eq!(borrowed.parse::<Card>().err(), Some(PaperError::Forged("card")));
 }

@@ -10,6 +10,7 @@ use super::{is_placeholder, tidy};
 use crate::org::parallel::in_parallel;
 
 pub const DECLARE: &str = "declare the channels with `muster org channels`";
+const MAKE_FIRST: &str = "put somebody on it with `muster assign` first";
 /// With the commas and semicolons of Chinese, Japanese and Arabic keyboards.
 const SEPARATORS: [char; 9] = [',', ';', '|', '\n', '，', '、', '；', '،', '؛'];
 /// What quotes, denies or doubts a name, and would make it another channel's.
@@ -26,19 +27,49 @@ pub struct Known {
     spaces: Option<Spaces>,
     /// Those that only other letters tell from another, each with that one.
     twins: HashMap<String, String>,
+    /// Those that exist already, and are read as they stand whatever they hold.
+    exact: HashSet<String>,
+    /// On a sheet, spaces never part channels.
+    is_of_a_sheet: bool,
 }
 
 impl Known {
-    pub fn new<'a>(cells: impl Iterator<Item = &'a str>, declared: &BTreeSet<Channel>) -> Self {
-        if !declared.is_empty() {
-            let names = declared.iter().map(Channel::to_string).collect();
-            return Self { names, spaces: None, twins: HashMap::new() };
+    /// Those that are `taken_up` from deputies count unless any are `declared`.
+    pub fn new<'a>(
+        cells: impl Iterator<Item = &'a str>,
+        declared: &BTreeSet<Channel>,
+        taken_up: &BTreeSet<Channel>,
+    ) -> Self {
+        let names =
+            |all: &BTreeSet<Channel>| HashSet::from_iter(all.iter().map(Channel::to_string));
+        if declared.is_empty() {
+            return Self::from_cells(cells, names(taken_up), false);
         }
+        let (names, exact, twins) = (names(declared), names(declared), HashMap::new());
+        Self { names, spaces: None, twins, exact, is_of_a_sheet: false }
+    }
+
+    /// Those of a deputy's sheet, where any channel may be new.
+    pub fn of_a_sheet(cells: &[&str], exists: impl Fn(&Channel) -> bool) -> Self {
+        let cells = HashSet::<_>::from_iter(cells.iter().copied());
+        let names = cells.iter().flat_map(|cell| parts(cell).into_iter().chain([tidy(cell)]));
+        let exact = names.filter_map(|it| it.parse().ok()).filter(exists);
+        let exact = exact.map(|it| it.to_string()).collect();
+        Self::from_cells(cells.into_iter(), exact, true)
+    }
+
+    fn from_cells<'a>(
+        cells: impl Iterator<Item = &'a str>,
+        exact: HashSet<String>,
+        is_of_a_sheet: bool,
+    ) -> Self {
         let cells = Vec::from_iter(HashSet::<_>::from_iter(cells));
-        let cells = in_parallel(&cells, |cell| parts(&cell.to_uppercase()));
-        let sure = cells.iter().flat_map(|parts| &parts[..parts.len() - shorthand(parts).len()]);
-        let names = sure.cloned().collect();
-        Self { names, spaces: Some(Spaces::of(&cells)), twins: twins(cells.iter().flatten()) }
+        let cells = in_parallel(&cells, |cell| {
+            (listed(&cell.to_uppercase(), &exact), is_of_a_sheet || cell.contains(SEPARATORS))
+        });
+        let sure = cells.iter().flat_map(|(all, _)| &all[..all.len() - shorthand(all).len()]);
+        let (names, twins) = (sure.cloned().collect(), twins(cells.iter().flat_map(|it| &it.0)));
+        Self { names, spaces: Some(Spaces::of(&cells)), twins, exact, is_of_a_sheet }
     }
 
     pub fn is_declared(&self) -> bool {
@@ -63,18 +94,25 @@ impl Known {
     }
 
     pub fn parse(&self, cell: &str) -> Result<Vec<Channel>, String> {
-        let parts = parts(cell);
+        let parts = listed(cell, &self.exact);
         let mut channels = BTreeSet::new();
         for part in &parts {
             let names = match &self.spaces {
-                None => self.declared(part)?,
-                Some(spaces) => self.clear(part, parts.len() == 1, spaces)?,
+                _ if self.exact.contains(&part.to_uppercase()) => vec![&part[..]],
+                // A mark after a name shows that its spaces part nothing.
+                None => self.declared(part, parts.len() > 1 || !cell.contains(SEPARATORS))?,
+                Some(spaces) => {
+                    self.clear(part, !cell.contains(SEPARATORS) && !self.is_of_a_sheet, spaces)?
+                }
             };
             for name in names {
                 channels.insert(name.parse().map_err(|why| format!("channel {name:.40?}: {why}"))?);
             }
         }
-        if let Some(part) = shorthand(&parts).iter().find(|it| is_number(it) && !self.has(it)) {
+        if let Some(part) = shorthand(&parts)
+            .iter()
+            .find(|it| is_number(it) && !self.has(it) && !self.exact.contains(*it))
+        {
             return Err(format!(
                 "{part:.40?} could be short for another channel: write each in full, or put this one first"
             ));
@@ -87,10 +125,10 @@ impl Known {
         }
     }
 
-    /// The declared channel that `part` is, or those that its words are.
-    fn declared<'a>(&self, part: &'a str) -> Result<Vec<&'a str>, String> {
-        let mut readings = [vec![part], part.split(' ').collect()].into_iter();
-        readings.find(|names| names.iter().all(|name| self.has(name))).ok_or_else(|| {
+    /// The declared channels that the words of `part` are.
+    fn declared<'a>(&self, part: &'a str, may_be_several: bool) -> Result<Vec<&'a str>, String> {
+        let words = Some(Vec::from_iter(part.split(' '))).filter(|_| may_be_several);
+        words.filter(|names| names.iter().all(|name| self.has(name))).ok_or_else(|| {
             format!("{part:.40?} is not a declared channel: `muster org channels` lists those")
         })
     }
@@ -102,6 +140,7 @@ impl Known {
         is_alone: bool,
         spaces: &Spaces,
     ) -> Result<Vec<&'a str>, String> {
+        let settle = if self.is_of_a_sheet { MAKE_FIRST } else { DECLARE };
         if is_placeholder(part) || part.eq_ignore_ascii_case("no") {
             return Err(format!("{part:.40?} could be a channel or none: leave the cell empty"));
         }
@@ -114,7 +153,7 @@ impl Known {
             Some(Reading::Words) if !is_range_or_choice && is_alone => part.split(' ').collect(),
             _ => {
                 return Err(format!(
-                    "{part:.80?} could be one channel or several: part them with commas and spell each one way, or {DECLARE}"
+                    "{part:.80?} could be one channel or several: part them with commas and spell each one way, or {settle}"
                 ));
             }
         };
@@ -122,7 +161,7 @@ impl Known {
             part.split(' ').find(|it| it.starts_with(OPENERS) || it.ends_with(CLOSERS))
         {
             return Err(format!(
-                "{word:.40?} has a mark beside the channel's name: take it away, or {DECLARE}"
+                "{word:.40?} has a mark beside the channel's name: take it away, or {settle}"
             ));
         }
         for name in &names {
@@ -133,7 +172,7 @@ impl Known {
                 ));
             } else if let Some(twin) = self.twins.get(&name.to_uppercase()) {
                 return Err(format!(
-                    "{name:.40?} reads as {twin:.40?} but has other letters, which makes it another channel: spell each one way, or {DECLARE}"
+                    "{name:.40?} reads as {twin:.40?} but has other letters, which makes it another channel: spell each one way, or {settle}"
                 ));
             }
         }
@@ -153,6 +192,15 @@ fn twins<'a>(parts: impl Iterator<Item = &'a String>) -> HashMap<String, String>
         })
     });
     pairs.collect()
+}
+
+/// The [`parts`] of a cell, but an `exact` name between semicolons stays whole.
+fn listed(cell: &str, exact: &HashSet<String>) -> Vec<String> {
+    let names = |piece| match tidy(piece) {
+        name if !piece.contains('\n') && exact.contains(&name.to_uppercase()) => vec![name],
+        _ => parts(piece),
+    };
+    if exact.is_empty() { parts(cell) } else { cell.split(';').flat_map(names).collect() }
 }
 
 pub fn parts(cell: &str) -> Vec<String> {

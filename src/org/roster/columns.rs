@@ -32,7 +32,8 @@ const ERRORS: [&str; 11] = [
     "#REF!", "#N/A", "#NAME?", "#VALUE!", "#DIV/0!", "#NULL!", "#NUM!", "#SPILL!", "#ERROR!",
     "#CALC!", "Err:5",
 ];
-const OPEN_QUOTE: &str = "a quote is opened and not closed";
+const TOTALS: [&str; 6] = ["total", "totals", "subtotal", "grandtotal", "count", "sum"];
+pub const OPEN_QUOTE: &str = "a quote is opened and not closed";
 
 /// The row that names the columns.
 pub struct Columns {
@@ -102,13 +103,14 @@ impl Columns {
         let has = |at: usize, any: &[&str]| any.iter().any(|word| words[at].contains(word));
         let half = half.filter(|_| !columns[0].iter().any(|at| has(*at, &WHOLE)));
         let more_channels = (0..words.len())
-            .filter(|at| has(*at, TITLES[2]) && !has(*at, &REMARKS) && !columns[2].contains(at))
+            .filter(|at| may_hold_channels(row.cell(*at)) && !columns[2].contains(at))
             .collect();
         let next = columns[2].first().map(|at| at + 1).filter(|at| *at < words.len());
         let notes = next.filter(|at| has(*at, &REMARKS) || has(*at, &CONTACTS));
         let titled = row.cells.iter().map(|cell| !tidy(cell).is_empty()).collect();
         let status = StatusColumns::of(row);
-        let rights = Vec::from_iter((0..words.len()).filter(|at| words[*at] == "rights"));
+        let rights =
+            Vec::from_iter((0..words.len()).filter(|at| is_title_of_rights(row.cell(*at))));
         let Row { number: row, has_open_quote, .. } = *row;
         Self {
             delimiter,
@@ -220,6 +222,9 @@ impl Columns {
         if callsign.contains(is_text) && is_placeholder(callsign) {
             return Err(format!("{:?} is no callsign: give each person one", tidy(callsign)));
         }
+        if TOTALS.contains(&&*letters(name)) && !callsign.contains(char::is_alphabetic) {
+            return Err("it seems to be a sum, and no person: take it away".into());
+        }
         let person = Person {
             name: parse_name("name", name)?,
             callsign: parse_name("callsign", callsign)?,
@@ -285,6 +290,17 @@ impl Columns {
     }
 }
 
+/// "Right" and "Rights (optional)" are.
+fn is_title_of_rights(cell: &str) -> bool {
+    letters(cell.split('(').next().unwrap_or_default()).trim_end_matches('s') == "right"
+}
+
+/// Whether a column of that title may hold channels.
+pub fn may_hold_channels(title: &str) -> bool {
+    let has = |any: &[&str]| any.iter().any(|word| letters(title).contains(word));
+    has(TITLES[2]) && !has(&REMARKS)
+}
+
 /// Whether a column of channels is called so.
 pub fn is_title_of_channels(cell: &str) -> bool {
     TITLES[2].contains(&letters(cell).trim_end_matches('s'))
@@ -299,7 +315,7 @@ fn includes(name: &str, half: &str) -> bool {
 }
 
 /// Spreadsheets translate their errors, but keep the marks: `#BEZUG!`, `#¡VALOR!`.
-fn formula_error(cell: &str) -> Option<&str> {
+pub fn formula_error(cell: &str) -> Option<&str> {
     let is_translated = |it: &&str| *it == "#NV" || it.starts_with('#') && it.ends_with('!');
     let mut words = cell.split([' ', ',', ';']);
     ERRORS.into_iter().find(|it| cell.contains(it)).or_else(|| words.find(is_translated))

@@ -1,12 +1,12 @@
-//! Reading who is to be on which channel, from an ICS 205 or a sign-in sheet. And writing that into a roster.
+//! Reading who is to be on which channel, from an ICS 205 or a sign-in sheet, with the roster's checks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use muster_node::{Channel, Placing};
 use muster_session::names::tidy;
 
-use super::channels::parts;
-use super::columns::{Columns, DELIMITERS};
+use super::channels::{Known, parts};
+use super::columns::{DELIMITERS, OPEN_QUOTE, formula_error, may_hold_channels};
 use super::plan::{channel, is_foot, rank};
 use super::status::{Status, StatusColumns};
 use super::{Row, is_placeholder, letters, lines, list, rows};
@@ -18,15 +18,18 @@ const PEOPLE: [&[&str]; 2] = [
 ];
 /// On an ICS 205 this lists people, and on a sign-in sheet it says where one has gone.
 const ASSIGNMENT: [&str; 4] = ["assignment", "assignments", "assignedto", "incidentassignment"];
-const SIGNED_OUT: [&str; 6] = ["out", "timeout", "signedout", "signout", "checkout", "checkedout"];
 
+/// The rows that name people are in one of these three.
 #[derive(Default)]
 pub struct Sheet {
     pub placings: Vec<Placing>,
     /// The rows of those who have signed out, or are marked as gone.
     pub left_out: Vec<usize>,
+    /// The rows that have no channel, or stand outside the table.
+    pub passed_over: Vec<usize>,
 }
 
+/// That of one page.
 struct Header {
     delimiter: u8,
     row: Row,
@@ -34,45 +37,48 @@ struct Header {
     /// Whether a cell there may list several.
     is_list: bool,
     channel: usize,
+    status: StatusColumns,
 }
 
-pub fn sheet(text: &str) -> Result<Sheet, String> {
+/// A channel that `exists` is read as it stands. `is_somebody` says whether a word is a name or a callsign.
+pub fn sheet(
+    text: &str,
+    exists: impl Fn(&Channel) -> bool,
+    is_somebody: impl Fn(&str) -> bool,
+) -> Result<Sheet, String> {
     let text = lines(text)?;
-    let first = |delimiter| rows(&text, delimiter).find_map(|row| Header::of(delimiter, row));
-    let header = DELIMITERS.into_iter().filter_map(first).max_by_key(|it| it.row.cells.len());
-    let header = header.ok_or(
+    let first = |delimiter| rows(&text, delimiter).find_map(|row| Header::of(delimiter, &row));
+    let first = DELIMITERS.into_iter().filter_map(first).max_by_key(|it| it.row.cells.len());
+    let first = first.ok_or(
         "no row names a column of people, such as \"Callsign\" or \"Name\", and one of channels, such as \"Channel\"",
     )?;
-    let (status, out) = (StatusColumns::of(&header.row), column(&header.row, &SIGNED_OUT));
-    let (mut sheet, mut problems) = (Sheet::default(), HashMap::<_, Vec<_>>::new());
-    let mut is_open = true;
-    for row in rows(&text, header.delimiter).filter(|row| row.number > header.row.number) {
-        // A form goes on below its table, and may have more pages.
-        let is_header = row.cells == header.row.cells;
-        is_open = is_header || is_open && !is_foot(&row);
-        let (who, on) = (row.cell(header.who), row.cell(header.channel));
-        if is_header || !is_open || is_placeholder(on) || is_placeholder(who) && header.is_list {
-            continue;
+    let (mut sheet, mut table, mut is_open) = (Sheet::default(), Vec::new(), false);
+    let mut problems = HashMap::<_, Vec<_>>::new();
+    let (delimiter, mut headers) = (first.delimiter, vec![first]);
+    // A form goes on below its table, and may have more pages.
+    for row in rows(&text, delimiter) {
+        let header = &headers[headers.len() - 1];
+        if row.has_open_quote {
+            problems.entry(OPEN_QUOTE.to_owned()).or_default().push(row.number);
+        } else if let Some(next) = Header::of(delimiter, &row) {
+            is_open = true;
+            headers.push(next);
+        } else if is_open && !is_foot(&row) {
+            table.push((headers.len() - 1, row));
+        } else {
+            is_open = false;
+            let names_somebody = header.people(&row).iter().any(|it| is_somebody(it));
+            sheet.passed_over.extend(names_somebody.then_some(row.number));
         }
-        let has_left = out.is_some_and(|at| row.cell(at).contains(char::is_alphanumeric));
-        let on = parts(on).iter().map(|name| channel(name)).collect::<Result<Vec<_>, _>>();
-        match (status.read(&row), on) {
-            _ if row.has_open_quote => Err("a quote is opened and not closed".to_owned()),
-            (Ok(status), _) if has_left || matches!(status, Status::Former(_)) => {
-                sheet.left_out.push(row.number);
-                Ok(())
-            }
-            _ if is_placeholder(who) => Err("it has a channel, and names nobody".to_owned()),
-            (Ok(_), Ok(on)) => {
-                let people = if header.is_list { parts(who) } else { vec![tidy(who)] };
-                let place = |who| Placing { who, on: on.clone(), ..Placing::default() };
-                sheet.placings.extend(people.into_iter().map(place));
-                Ok(())
-            }
-            (Err(problem), _) | (_, Err(problem)) => Err(problem),
-        }
-        .unwrap_or_else(|problem| problems.entry(problem).or_default().push(row.number));
     }
+    let cells = Vec::from_iter(table.iter().map(|(page, row)| row.cell(headers[*page].channel)));
+    let known = Known::of_a_sheet(&cells, exists);
+    for (page, row) in &table {
+        if let Err(problem) = headers[*page].read(row, (&known, &is_somebody), &mut sheet) {
+            problems.entry(problem).or_default().push(row.number);
+        }
+    }
+    sheet.passed_over.sort();
     match sheet.placings.len() {
         _ if !problems.is_empty() => Err(list(problems)),
         0 => Err("it puts nobody on a channel".to_owned()),
@@ -81,51 +87,111 @@ pub fn sheet(text: &str) -> Result<Sheet, String> {
 }
 
 impl Header {
-    fn of(delimiter: u8, row: Row) -> Option<Self> {
+    fn of(delimiter: u8, row: &Row) -> Option<Self> {
         let ranked = row.cells.iter().enumerate().filter_map(|(at, it)| Some((rank(it)?, at)));
         // "Name" is a person's here.
         let channel = ranked.filter(|(rank, _)| *rank != 1).min().map(|(_, at)| at);
-        let people = PEOPLE.iter().find_map(|titles| column(&row, titles));
-        let (who, is_list, channel) = match (people, column(&row, &ASSIGNMENT), channel) {
+        let people = PEOPLE.iter().find_map(|titles| column(row, titles));
+        let (who, is_list, channel) = match (people, column(row, &ASSIGNMENT), channel) {
             (Some(who), _, Some(channel)) | (Some(who), Some(channel), None) => {
                 (who, false, channel)
             }
             (None, Some(who), Some(channel)) => (who, true, channel),
             _ => return None,
         };
-        Some(Self { delimiter, row, who, is_list, channel })
+        let status = StatusColumns::of_a_sheet(row);
+        Some(Self { delimiter, row: row.clone(), who, is_list, channel, status })
     }
+
+    fn people(&self, row: &Row) -> Vec<String> {
+        match row.cell(self.who) {
+            who if is_blank(who) => Vec::new(),
+            who if self.is_list => parts(who),
+            who => vec![tidy(who)],
+        }
+    }
+
+    fn read(
+        &self,
+        row: &Row,
+        (known, is_somebody): (&Known, impl Fn(&str) -> bool),
+        sheet: &mut Sheet,
+    ) -> Result<(), String> {
+        let (people, on) = (self.people(row), row.cell(self.channel));
+        if let Some(error) = [row.cell(self.who), on].into_iter().find_map(formula_error) {
+            return Err(format!("{error:?} is a spreadsheet's error: mend the formula"));
+        } else if people.is_empty() && (self.is_list || is_blank(on)) {
+            return Ok(());
+        }
+        self.check_shape(row, known, is_somebody)?;
+        if is_blank(on) {
+            sheet.passed_over.push(row.number);
+        } else if let Status::Former(_) = self.status.read(row)? {
+            sheet.left_out.push(row.number);
+        } else if people.is_empty() {
+            return Err("it has a channel, and names nobody".to_owned());
+        } else {
+            parts(on).iter().try_for_each(|name| channel(name).map(drop))?;
+            let on = known.parse(on)?;
+            let place = |who| Placing { who, on: on.clone(), ..Placing::default() };
+            sheet.placings.extend(people.into_iter().map(place));
+        }
+        Ok(())
+    }
+
+    /// Refuses a row of which a person or a channel would be lost.
+    fn check_shape(
+        &self,
+        row: &Row,
+        known: &Known,
+        is_somebody: impl Fn(&str) -> bool,
+    ) -> Result<(), String> {
+        let quote = format!("put quotes around a cell that holds {:?}", char::from(self.delimiter));
+        let mut filled = (0..row.cells.len()).filter(|at| !is_blank(row.cell(*at)));
+        let title = |at: usize| self.row.cell(at);
+        // A radio plan numbers its rows under "Channel", and says how each is tuned.
+        let is_more = |at: &usize| {
+            let is_a_name =
+                || known.has(&tidy(row.cell(*at))) || row.cell(*at).contains(char::is_alphabetic);
+            let is_numbered = || title(*at).trim_end().ends_with(char::is_numeric);
+            *at != self.channel
+                && may_hold_channels(title(*at))
+                && (!self.is_list || is_numbered())
+                && is_a_name()
+        };
+        let is_untitled =
+            |at: &usize| *at > self.who.min(self.channel) && tidy(title(*at)).is_empty();
+        let (after_people, after_channels) = (row.cell(self.who + 1), row.cell(self.channel + 1));
+        Err(if let Some(at) = filled.clone().find(is_untitled) {
+            format!("column {} has no title: give it one, or {quote}", at + 1)
+        } else if let Some(at) = filled.find(is_more) {
+            format!("column {} may hold channels too: list all in one cell, or rename it", at + 1)
+        } else if self.is_list && self.who + 1 != self.channel && is_somebody(&tidy(after_people)) {
+            format!(
+                "{:?} could be a remark or one more of the people: {quote}, or reword it",
+                tidy(after_people)
+            )
+        } else if !self.is_list
+            && self.channel + 1 != self.who
+            && (row.cells.len() > self.row.cells.len() || after_channels.starts_with(' '))
+            && known.may_follow(row.cell(self.channel), after_channels)
+        {
+            format!(
+                "{:?} could be a remark or a channel: {quote}, or reword it",
+                tidy(after_channels)
+            )
+        } else {
+            return Ok(());
+        })
+    }
+}
+
+/// A question mark may stand for letters that were lost.
+fn is_blank(cell: &str) -> bool {
+    is_placeholder(cell) && !cell.contains(['?', '#', '"', char::REPLACEMENT_CHARACTER])
 }
 
 fn column(header: &Row, titles: &[&str]) -> Option<usize> {
     let word = |title: &str| letters(title).trim_start_matches(char::is_numeric).to_owned();
     header.cells.iter().position(|title| titles.contains(&word(title).as_str()))
-}
-
-/// The roster in `text`, with these `channels` for these folded callsigns. All else stays.
-pub fn with_channels(
-    text: &str,
-    channels: &BTreeMap<String, Vec<Channel>>,
-) -> Result<String, String> {
-    let text = lines(text)?;
-    let header = Columns::find(&text)?;
-    let mut out =
-        csv::WriterBuilder::new().delimiter(header.delimiter).flexible(true).from_writer(vec![]);
-    for row in rows(&text, header.delimiter) {
-        let mut cells = Vec::from_iter(row.cells.iter().map(str::to_owned));
-        let is_member =
-            row.number > header.row && !matches!(header.status(&row), Ok(Status::Former(_)));
-        let callsign =
-            tidy(header.callsign(&row)).parse::<muster_node::Name>().map(|it| it.folded());
-        if let Some(new) = callsign.ok().and_then(|it| channels.get(&it)).filter(|_| is_member) {
-            cells.resize(cells.len().max(header.channels_at() + 1), String::new());
-            // The last mark shows that a space in a name parts nothing.
-            let has_space = new.iter().any(|it| it.name().as_str().contains(' '));
-            let names = Vec::from_iter(new.iter().map(Channel::to_string)).join("; ");
-            cells[header.channels_at()] =
-                names + if has_space && new.len() == 1 { ";" } else { "" };
-        }
-        out.write_record(cells).map_err(|error| error.to_string())?;
-    }
-    Ok(String::from_utf8_lossy(&out.into_inner().map_err(|error| error.to_string())?).into_owned())
 }

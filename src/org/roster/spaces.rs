@@ -29,11 +29,12 @@ pub enum Reading {
 }
 
 impl Spaces {
-    pub fn of(cells: &[Vec<String>]) -> Self {
-        let listed = HashSet::from_iter(cells.iter().filter(|it| it.len() > 1).flatten().cloned());
+    /// Each cell's parts come with whether it has a mark that parts channels.
+    pub fn of(cells: &[(Vec<String>, bool)]) -> Self {
+        let listed = HashSet::from_iter(cells.iter().filter(|it| it.1).flat_map(|it| it.0.clone()));
         let mut are_in_names = !listed.is_empty();
         let (mut words, mut spellings) = (HashMap::new(), HashMap::new());
-        for name in HashSet::<_>::from_iter(cells.iter().flatten()) {
+        for name in HashSet::<_>::from_iter(cells.iter().flat_map(|it| &it.0)) {
             are_in_names |= name.split(' ').skip(1).any(is_number);
             *spellings.entry(letters(name)).or_default() += 1;
             for word in BTreeSet::from_iter(name.split(' ')) {

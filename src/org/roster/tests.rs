@@ -1,7 +1,7 @@
 use super::*;
 
 fn parse(text: &str) -> Result<Vec<Person>, String> {
-    super::parse(text, &BTreeSet::new()).map(|roster| roster.people)
+    super::parse(text, &BTreeSet::new(), &BTreeSet::new()).map(|roster| roster.people)
 }
 
 const CLEAN: &str = "name,callsign,channels\nÅsa Berg,M7,\"MED-1,LOG\"\n\"Lee, Jo\",007,\n";
@@ -230,7 +230,8 @@ fn a_callsign_may_be_the_name_of_a_channel() {
 
 fn channels(rows: &str, plan: &[&str]) -> Result<Vec<String>, String> {
     let plan = declared(&Vec::from_iter(plan.iter().map(|it| it.to_string())))?;
-    let people = super::parse(&format!("name,callsign,channels\n{rows}"), &plan)?.people;
+    let people =
+        super::parse(&format!("name,callsign,channels\n{rows}"), &plan, &BTreeSet::new())?.people;
     let listed = |it: &Person| Vec::from_iter(it.channels.iter().map(Channel::to_string)).join("|");
     Ok(people.iter().map(listed).collect())
 }
@@ -380,14 +381,14 @@ fn a_channel_that_is_called_a_talkgroup_is_no_title() {
 fn whoever_is_marked_as_gone_is_left_out_and_a_doubtful_mark_is_refused() {
     let read = |title: &str, cell: &str| {
         let text = format!("name,callsign,channels,{title}\nAnn,A1,MED,{cell}");
-        super::parse(&text, &BTreeSet::new())
+        super::parse(&text, &BTreeSet::new(), &BTreeSet::new())
             .map(|it| [it.people.len(), it.left_out.len(), it.other_statuses.len()])
     };
     let (member, former, other) = ([1, 0, 0], [0, 1, 0], [1, 0, 1]);
     for (title, cells, counts) in [
         ("Status", &["", "ACTIVE", "Current member"][..], member),
         ("Member status", &["Resigned", "suspended until May", "Not active", "Ex-member"], former),
-        ("Status", &["On leave", "Trainee", "Gekündigt"], other),
+        ("Status", &["On leave", "Trainee"], other),
         ("Active?", &["Yes", "TRUE", "✓", "Active"], member),
         ("Active", &["No", "FALSE", "0", "Resigned"], former),
         ("Active", &[""], other),
@@ -397,7 +398,6 @@ fn whoever_is_marked_as_gone_is_left_out_and_a_doubtful_mark_is_refused() {
         ("Status", &["Active (no driving)", "Active - not on call", "Active No. 12"], member),
         ("Status", &["In-active", "InActive", "Formerly active", "No longer active"], former),
         ("Current Status (2026)", &["Never active", "Not currently active", "Active: no"], former),
-        ("Status", &["Not very active"], other),
         ("Suspended", &["Never", "0000-00-00"], member),
         ("Is Suspended", &["Not suspended", "Reinstated"], other),
         ("Active (Y/N)", &["N"], former),
@@ -414,4 +414,107 @@ fn whoever_is_marked_as_gone_is_left_out_and_a_doubtful_mark_is_refused() {
         assert!(read("Status", cell).unwrap_err().starts_with("row 2: the status"), "{cell}");
     }
     assert!(read("Status", "Resigned,LOG").unwrap_err().contains("more cells"));
+}
+
+#[test]
+fn a_status_or_a_title_that_cannot_be_read_is_never_taken_for_blank() {
+    let cards = |title: &str, cell: &str| {
+        parse(&format!("name,callsign,channels,{title}\nAnn,A1,MED,{cell}")).map(|it| it.len())
+    };
+    for (title, stays, gone) in [
+        ("Suspended", "☐", "☒"),
+        ("Suspended", "N/A", "√"),
+        ("Suspended until", "", "2027-06-01"),
+        ("Resigned/Suspended", "", "•"),
+        ("Resignation Date", "", "1 May"),
+        ("Not Active", "FALSE", "TRUE"),
+        ("Not suspended", "Yes", "No"),
+        ("Status (Active/Resigned)", "Active", "Resigned"),
+        ("Status as of 1 Jan", "Active", "Suspended"),
+        ("Status (optional)", "", "Resigned"),
+        ("Active/Inactive", "Active", "Inactive"),
+        ("Active? (TRUE/FALSE)", "TRUE", "FALSE"),
+        ("Active", "✔\u{fe0f}", "✗"),
+        ("Active", "☑", "☐"),
+    ] {
+        assert_eq!([cards(title, stays), cards(title, gone)], [Ok(1), Ok(0)], "{title}");
+    }
+    for (title, cell) in [
+        ("Suspended", "?"),
+        ("Suspended", "#N/A"),
+        ("Active", "?"),
+        ("Status", "#N/A"),
+        ("Status", "\u{fffd}"),
+        ("Status", "Resignd"),
+        ("Status", "Gekündigt"),
+        ("Status", "Not very active"),
+        ("Status", "Retired nurse"),
+        ("State", "Resigned"),
+        ("Date left", "1 May"),
+        ("Reason suspended", "Conduct"),
+        ("Still active", "No"),
+    ] {
+        let problem = cards(title, cell).expect_err(cell);
+        assert!(problem.starts_with("row 2: ") && problem.contains(title), "{problem}");
+    }
+    for row in ["Ann,A1,Resigned", "Total,2,"] {
+        assert!(parse(&format!("name,callsign,channels\nBo,B1,MED\n{row}")).is_err(), "{row}");
+    }
+}
+
+#[test]
+fn a_mark_after_a_name_keeps_its_words_from_being_channels() {
+    for plan in [&[][..], &["SAR", "COMMAND"]] {
+        let read = channels("Ann,A1,SAR\nBo,B1,COMMAND\nCy,C1,SAR COMMAND;", plan);
+        assert!(read.unwrap_err().starts_with("row 4: "));
+    }
+}
+
+/// What it does, the rows that are left out, and those that are passed over.
+fn placed(text: &str) -> Result<(String, Vec<usize>, Vec<usize>), String> {
+    let exists = |it: &Channel| it.to_string() == "AIR/GROUND";
+    let sheet = sheet(text, exists, |word| ["A1", "B1", "C1"].contains(&word))?;
+    let each =
+        sheet.placings.iter().flat_map(|it| it.on.iter().map(|on| format!("{}:{on}", it.who)));
+    Ok((Vec::from_iter(each).join(","), sheet.left_out, sheet.passed_over))
+}
+
+#[test]
+fn every_row_of_a_sheet_that_names_somebody_is_followed_or_named() {
+    let form = "Ch #,Channel Name,Assignment,Remarks\n1,DIV A,\"A1, B1\",\n2,,C1,\n3,SPARE,,\n\
+                5. Special Instructions:,,Keep it short,\n9,LOG,B1,\n\
+                Assignment ,Channel Name\nC1,Air/Ground\nA1,DIV B";
+    let done = "A1:DIV A,B1:DIV A,C1:AIR/GROUND,A1:DIV B";
+    assert_eq!(placed(form), Ok((done.into(), vec![], vec![3, 6])));
+    for (title, stays, gone) in [
+        ("Date/Time Out", "", "1/10 14:00"),
+        ("Sign-Out Time", "N/A", "14:00"),
+        ("Checkout", "No", "✓"),
+        ("Signed out", "FALSE", "TRUE"),
+        ("Status", "Checked in", "Checked out"),
+        ("Status", "On duty", "Demobilized"),
+    ] {
+        let read = placed(&format!("Callsign,Channel,{title}\nA1,MED,{stays}\nB1,MED,{gone}"));
+        assert_eq!(read, Ok(("A1:MED".into(), vec![3], vec![])), "{title}");
+    }
+}
+
+#[test]
+fn a_sheet_is_refused_for_the_slips_that_a_roster_is() {
+    for (text, cause) in [
+        ("Channel Name,Assignment\nDIV-A,A1, B1", "has no title"),
+        ("Channel Name,Assignment,Remarks\nDIV-A,A1, B1", "one more of the people"),
+        ("Callsign,Channel,Notes\nA1,MED-1, MED-2", "a remark or a channel"),
+        ("Callsign,Channel,Channel 2\nA1,DIV-B,DIV-C", "may hold channels"),
+        ("Callsign,Channel\nA1,\"MED-1, 2\"", "short for another"),
+        ("Callsign,Channel\nA1,#REF!", "a spreadsheet's error"),
+        ("Callsign,Channel\nA1,#N/A", "a spreadsheet's error"),
+        ("Callsign,Channel\nA1,???", "was lost"),
+        ("Callsign,Channel\nA1,MED-1 to MED-3", "one channel or several"),
+        ("Callsign,Channel\nA1,MED-1 MED-2", "one channel or several"),
+        ("Callsign,Channel,Time out\nA1,MED,?", "a mark that was lost"),
+    ] {
+        let problem = placed(text).expect_err(text);
+        assert!(problem.starts_with("row 2: ") && problem.contains(cause), "{text}: {problem}");
+    }
 }

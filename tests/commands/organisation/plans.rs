@@ -63,3 +63,20 @@ fn every_command_takes_a_channel_as_the_roster_spells_it() {
         assert_eq!(ann.ask(&["log", "--call", channel])["call"], call);
     }
 }
+
+#[test]
+fn a_backup_leaves_the_declared_channels_as_they_are() {
+    let (office, spare) = (Office::new(ROSTER), Office::empty());
+    let (old, new) = (office.path("old"), office.path("new"));
+    office.device.ask(&["org", "backup", &old]);
+    ["MED", "SAR"].into_iter().for_each(|it| _ = office.device.ask(&["org", "channels", it]));
+    office.device.ask(&["org", "backup", &new]);
+
+    spare.device.ask(&["org", "restore", &old]);
+    spare.device.ask(&["org", "channels", "BOATS"]);
+    spare.device.ask(&["org", "backup", &new]);
+    office.device.ask(&["org", "restore", &new]);
+    for it in [office, spare] {
+        assert_eq!(it.device.ask(&["org", "channels"])["channels"], json!(["BOATS"]));
+    }
+}

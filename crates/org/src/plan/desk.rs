@@ -18,6 +18,8 @@ use crate::{
 const AT_ONCE: usize = 8;
 /// The same for the names that a closing keeps, with a byte more for each.
 const KEPT_BYTES: usize = 600;
+/// What a roster reads as the end of a channel's name, or as a lost letter.
+const UNFIT: [char; 2] = [';', '?'];
 /// The fewest digits of a device's id that name it.
 const ID_DIGITS: usize = 8;
 
@@ -163,6 +165,12 @@ impl<'a> Desk<'a> {
         self.kit.office_secrets.contains_key(channel) || self.reading.has_assigned_to(channel)
     }
 
+    /// Tells whether a word is the name or the callsign of anybody whom this deputy can move.
+    pub fn is_somebody(&self) -> impl Fn(&str) -> bool {
+        let index = Index::of(self.people());
+        move |word| word.parse::<Name>().is_ok_and(|it| index.by_word.contains_key(&it.folded()))
+    }
+
     /// What is to be signed for `edit`. Nothing is, for what is so already.
     pub fn draft(&self, edit: &PlanEdit, random: &mut Random) -> Result<Vec<Act>, DeskError> {
         let acts = match edit {
@@ -206,6 +214,9 @@ impl<'a> Desk<'a> {
         for Placing { who, on, off, only } in placings {
             let unknown = off.iter().filter(|it| !self.knows(it));
             faults.extend(unknown.map(|it| format!("no channel is called {it}")));
+            let unfit =
+                on.iter().filter(|it| it.name().as_str().contains(UNFIT) && !self.knows(it));
+            faults.extend(unfit.map(|it| format!("no roster could name {it}: leave out ; and ?")));
             match index.find(who) {
                 Ok(person) => {
                     let (_, all) =

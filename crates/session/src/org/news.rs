@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
-use muster_node::{Card, Entry, Notice, Register};
+use muster_node::{Card, Entry, Notice, Register, Right};
 use serde::{Deserialize, Serialize};
 
 use crate::names::tag;
@@ -167,6 +167,9 @@ pub struct Cardholder {
     channels: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     rights: Vec<String>,
+    /// The office has made them a deputy, and this is only the card's QR code.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    deputy_needs_file: bool,
 }
 
 /// A device that a notice is about.
@@ -220,12 +223,16 @@ impl CardHolder {
 
 impl Cardholder {
     pub fn of(card: &Card) -> Self {
+        let deputy_needs_file = card.may(Right::Deputy) && !card.is_deputy();
+        let mut rights = card.rights().words();
+        rights.retain(|it| !deputy_needs_file || *it != Right::Deputy.word());
         Self {
             holder: CardHolder::showing(card.credential()),
             organisation: card.organisation_name().to_string(),
             organisation_id: card.organisation().to_string(),
             channels: card.channels().iter().map(ToString::to_string).collect(),
-            rights: card.rights().words().into_iter().map(String::from).collect(),
+            rights: rights.into_iter().map(String::from).collect(),
+            deputy_needs_file,
         }
     }
 }
@@ -387,11 +394,13 @@ impl Display for Cardholder {
         let organisation = tag(&self.organisation, &self.organisation_id);
         write!(f, "Enrolled in {organisation} as {name} ({callsign}). ")?;
         write!(f, "Channels: {}.", listed(&self.channels))?;
-        if self.rights.is_empty() {
-            Ok(())
-        } else {
-            write!(f, " Rights: {}.", listed(&self.rights))
+        if !self.rights.is_empty() {
+            write!(f, " Rights: {}.", listed(&self.rights))?;
         }
+        if self.deputy_needs_file {
+            write!(f, " To be a deputy it needs the card's file, not its QR code.")?;
+        }
+        Ok(())
     }
 }
 

@@ -16,8 +16,8 @@ const MAX_LINES: usize = 20;
 pub enum PlanReport {
     /// The reply to a deputy's command, once its deeds are on disk.
     Signed(Signed),
-    /// The rows of a sheet whose people have signed out or gone.
-    LeftOut { rows: Vec<usize> },
+    /// The rows of a sheet whose people have signed out or gone, and those that name people and give them no channel.
+    LeftOut { rows: Vec<usize>, passed_over: Vec<usize> },
     /// A deed about this device, or about everybody, has come.
     Changed(Change),
     /// This device's channels have changed.
@@ -37,6 +37,9 @@ pub enum PlanReport {
         period: u32,
         changed: Vec<String>,
         revoked: Vec<String>,
+        /// The callsigns of those who were moved, and whom no row is known to mean.
+        unmatched: BTreeSet<String>,
+        voided: Vec<Voided>,
         walk_ins: BTreeSet<String>,
         file: String,
     },
@@ -335,8 +338,14 @@ impl fmt::Display for PlanReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Signed(it) => it.fmt(f),
-            Self::LeftOut { rows } => {
-                write!(f, "Left out, as signed out or gone: row {}.", all(rows))
+            Self::LeftOut { rows, passed_over } => {
+                let kinds = [
+                    ("Left out, as signed out or gone", rows),
+                    ("Passed over, with no channel or outside the table", passed_over),
+                ];
+                let kinds = kinds.into_iter().filter(|(_, rows)| !rows.is_empty());
+                let lines = kinds.map(|(why, rows)| format!("{why}: row {}.", all(rows)));
+                f.write_str(&Vec::from_iter(lines).join("\n"))
             }
             Self::Changed(it) => write!(f, "{it}."),
             Self::Reassigned { on, off } if off.is_empty() => {
@@ -366,7 +375,7 @@ impl fmt::Display for PlanReport {
                 f,
                 "{by} of {organisation} offers this device a card, as {name} ({callsign}). Take it only if that deputy has just read your code."
             ),
-            Self::Taken { period, changed, revoked, walk_ins, file } => {
+            Self::Taken { period, changed, revoked, unmatched, voided, walk_ins, file } => {
                 write!(f, "Wrote {file:?}, with the channels of period {period}. ")?;
                 match changed.len() {
                     0 => write!(f, "No row has changed.")?,
@@ -383,6 +392,14 @@ impl fmt::Display for PlanReport {
                         all(revoked)
                     )?;
                 }
+                if !unmatched.is_empty() {
+                    let all = all(unmatched);
+                    write!(
+                        f,
+                        "\nDeputies have moved these, and no member's row has their name and callsign: {all}."
+                    )?;
+                }
+                voided.iter().try_for_each(|it| write!(f, "\n{it}"))?;
                 walk_ins.iter().try_for_each(|it| write!(f, "\nA walk-in, who has no row: {it}"))
             }
         }
