@@ -5,6 +5,7 @@ mod alerts;
 mod arrears;
 mod audits;
 mod successors;
+mod truth;
 
 use std::fs;
 

@@ -9,7 +9,7 @@ use crate::bad_disk::{BadDisk, Fault};
 use crate::support::{Device, Process, eventually};
 
 /// Ann, who has every right, and Bo. Both are on MED.
-fn team() -> [Device; 2] {
+pub fn team() -> [Device; 2] {
     let [office, ann, bo] = ["office", "Ann", "Bo"].map(Device::new);
     let file = |name| office.home.with_file_name(name).display().to_string();
     let rows = "name,callsign,channels,rights\nAnn,A1,MED,orders watch deputy\nBo,B1,MED,\n";

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::files::{self, Reading};
 use super::story::{Story, tell};
-use super::{LogEntry, LogLine, print};
+use super::{LogEntry, LogLine, orders, print};
 
 #[derive(Args)]
 pub struct LogCommand {
@@ -63,7 +63,7 @@ impl Turnover {
 impl LogCommand {
     /// Prints it. The `home` matters only if no file was given.
     pub fn run(self, home: Result<PathBuf, Failure>, json: bool) -> Result<(), Failure> {
-        let (Reading { mut lines, damaged, begins, sealers }, sealer) = match &self.file {
+        let (Reading { mut lines, mut damaged, begins, sealers }, sealer) = match &self.file {
             Some(file) => (Reading::of_file(file)?, None),
             None => {
                 let home = home?;
@@ -72,11 +72,13 @@ impl LogCommand {
             }
         };
         begins.inspect(|time| eprintln!("muster: the log {}", print::beginning(*time)));
+        // Only a home gives up the signatures of its oldest rows, for room.
+        if self.verify && self.file.is_some() && lines.iter().any(|it| it.entry.is_unsigned()) {
+            damaged.push("a text, an alert or an order lacks its signature".into());
+        }
         if self.verify || self.export {
-            lines.retain(|line| {
-                let is_note = line.entry.proof().is_some() && (self.verify || self.texts);
-                matches!(line.entry, LogEntry::Link { .. }) || line.entry.is_paper() || is_note
-            });
+            let has_notes = self.verify || self.texts;
+            lines.retain(|it| it.entry.is_audited() && (has_notes || it.entry.proof().is_none()));
         }
         if let Some(query) = &self.call {
             // The call may be in what could not be read.
@@ -88,7 +90,14 @@ impl LogCommand {
             let is_of_any = |it: &LogLine| {
                 matches!(it.entry, LogEntry::Lost) && it.call == super::NOWHERE.to_string()
             };
-            lines.retain(|line| calls.contains(&line.call) || is_of_any(line));
+            let names = Vec::from_iter(calls.iter().map(|it| stories[it].name.as_str()));
+            let is_an_order = |it: &LogLine| match &it.entry {
+                LogEntry::Order { line, .. } | LogEntry::OrderCount { line } => {
+                    names.iter().any(|name| orders::is_for(&line.to, name))
+                }
+                _ => false,
+            };
+            lines.retain(|it| calls.contains(&it.call) || is_of_any(it) || is_an_order(it));
         }
         let stories = tell(&lines, self.verify);
         for line in lines.iter_mut().filter(|_| self.export) {

@@ -173,7 +173,7 @@ fn author(note: &Note, call_name: &Name) -> Speaker {
 fn signed_part(mut fact: LogEntry) -> String {
     if let LogEntry::Text { note, speaker, .. } | LogEntry::Alert { note, speaker, .. } = &mut fact
     {
-        (note.recovered, note.own, note.covers) = Default::default();
+        (note.recovered, note.own, note.covers, note.waited) = Default::default();
         if let Some(it) = speaker {
             (it.call_name, it.tagged, it.guest) = (call_name(""), false, false);
         }

@@ -427,10 +427,14 @@ impl Reading {
                 (Err(_), None) => break,
                 (Err(_), Some(version)) => {
                     owed = owed.saturating_sub(1);
-                    let whole =
-                        source == Source::Export || version == FIRST_VERSION || passes_check(text);
+                    // An export has no checks, and holds only what an audit can check.
+                    let is_whole = |line: &LogLine| {
+                        version == FIRST_VERSION
+                            || source == Source::Export && line.entry.is_audited()
+                            || passes_check(text)
+                    };
                     match serde_json::from_slice(text).ok().filter(LogLine::has_hex_ids) {
-                        Some(line) if whole => {
+                        Some(line) if is_whole(&line) => {
                             self.lines.push(LogLine { version, gaps: self.damaged.len(), ..line })
                         }
                         _ => self.damaged.push(format!("line {number} of {path:?} is damaged")),

@@ -73,6 +73,9 @@ impl ReportCommand {
         if let Some(period) = yesterday.filter(|_| from > Some(Timestamp::now())) {
             (from, to) = Some(period).unzip();
         }
+        if from > Some(Timestamp::now()) {
+            from = self.from.and_then(|it| it.yesterday).or(from);
+        }
         if from.zip(to).is_some_and(|(from, to)| from >= to) {
             return Err(Reason::NotPossible.because("--to must be later than --from"));
         }
@@ -87,6 +90,7 @@ impl ReportCommand {
             from.is_none_or(|from| it.time >= from || it.end().duration_since(from) >= RUNS_ON)
                 && to.is_none_or(|to| it.time < to)
         });
+        merge::keep_last_counts(&mut entries);
         // First, so that a form of one net still says which of its name that is.
         let nets = Nets::of(entries.iter().map(|it| &it.row));
         entries.retain(|Entry { row, .. }| {
@@ -121,7 +125,8 @@ fn parse_time(text: &str, is_end: bool) -> Result<When, String> {
         return Ok(When { time, yesterday: None });
     }
     let time_of_day = civil::Time::strptime("%H:%M", text).ok();
-    let local = match (civil::Date::strptime("%F", text), time_of_day) {
+    let day = civil::Date::strptime("%F", text).or_else(|_| civil::Date::strptime("%Y%m%d", text));
+    let local = match (day, time_of_day) {
         (Ok(day), _) if is_end => day.tomorrow().map(civil::DateTime::from),
         (Ok(day), _) => Ok(day.into()),
         (_, Some(time)) => {

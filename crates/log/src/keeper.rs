@@ -21,6 +21,7 @@ use super::facts::{self, Facts};
 use super::orders::{self, ORDERS};
 use super::overdue::OverdueLog;
 use super::progress::Progress;
+use super::provenance::PROMPT;
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
 use super::{Frames, LogEntry, Moment, Speaker, call_name};
 
@@ -108,7 +109,8 @@ impl LogPort for LogKeeper {
                 });
                 let time = Moment::ago(passage.age);
                 let late = !peer.is_seated_by(view)
-                    && (!self.live.contains(&branch_id)
+                    && (passage.is_fetched
+                        || !self.live.contains(&branch_id)
                         || self.has_slept(muster_node::now(), SLEEP));
                 let told =
                     self.note(time, branch_id, LogNews::View { passage: passage.clone(), late });
@@ -291,7 +293,12 @@ impl LogPort for LogKeeper {
             LogEntry::Alert { state: its, note, .. } => (*its, &note.by_device) == (state, &by),
             _ => state == AlertChange::Raised,
         };
-        for fact in Vec::from_iter(facts.filter(is_told)) {
+        let age = board.get(id).and_then(|it| it.age(muster_node::now()));
+        let waited = age.filter(|it| state == AlertChange::Raised && *it >= PROMPT);
+        for mut fact in Vec::from_iter(facts.filter(is_told)) {
+            if let LogEntry::Text { note, .. } | LogEntry::Alert { note, .. } = &mut fact {
+                note.waited = waited.and_then(|it| it.as_secs().try_into().ok());
+            }
             self.recount_in = self.recount_in.saturating_sub(1);
             self.note(Moment::now(), branch_id, LogNews::Entry(fact));
         }

@@ -18,7 +18,11 @@ const EXPULSIONS: usize = 8 << 20;
 const PRESSES: usize = 4 << 20;
 const ALERTS: usize = 4 << 20;
 const TEXTS: usize = 16 << 20;
+const COUNTS: usize = 6 << 20;
 const DEEDS: usize = 4 << 20;
+/// A count can name 20 KB of teams. Only the newest keep more than their first letters, which have the totals.
+const WHOLE_COUNTS: usize = 100;
+const SHORT_COUNT: usize = 160;
 /// The cards of those who have left a call that goes on. They can still be expelled from it.
 const ABSENTEES: usize = 1 << 20;
 
@@ -50,7 +54,18 @@ pub fn distil(lines: &[LogLine], doomed: usize, held: &[BranchId]) -> Vec<LogLin
     // Of an order's counts, the last stands for all.
     let mut counted = std::collections::BTreeSet::new();
     let counts = of(Happening::OrderCount).filter(|row| counted.insert(&row.note.id));
-    let orders = of(Happening::Order).chain(counts).filter(|row| row.line < doomed);
+    let counts = counts.filter(|row| row.line < doomed).enumerate().map(|(age, row)| {
+        let (place, mut count) = log.copy(row.line, &row.call);
+        if let LogEntry::OrderCount { line } = &mut count
+            && age >= WHOLE_COUNTS
+            && let Some((end, _)) = line.text.char_indices().nth(SHORT_COUNT)
+        {
+            line.text.replace_range(end.., "…");
+        }
+        Excerpt::from([(place, count)])
+    });
+    kept.fill(COUNTS, counts);
+    let orders = of(Happening::Order).filter(|row| row.line < doomed);
     kept.fill_with_proofs(ALERTS, orders.map(|row| Excerpt::from([log.copy(row.line, &row.call)])));
     let texts = of(Happening::Text).filter(|row| row.line < doomed);
     kept.fill_with_proofs(TEXTS, texts.map(|row| log.press(row)));
@@ -265,6 +280,21 @@ mod tests {
     use std::path::{Path, PathBuf};
 
     use super::*;
+
+    #[test]
+    fn a_thousand_long_counts_keep_their_totals() {
+        let count = |id: u32| {
+            let line = serde_json::json!({
+                "time": "2027-01-08T06:00:00Z", "call": "ff".repeat(16), "entry": "order_count",
+                "device": "01", "callsign": "A1", "speaker": {"name": "Ann", "call_name": "Orders"},
+                "to": [], "id": id.to_string(), "text": format!("{id} of 6000. {}", "x".repeat(20_000)),
+            });
+            serde_json::from_value::<LogLine>(line).unwrap()
+        };
+        let kept = distil(&Vec::from_iter((0..1_000).map(count)), 1_000, &[]);
+        let [first, last] = [0, 999].map(|at| files::text(&kept[at]));
+        assert!(first.contains("0 of 6000.") && last.len() > 20_000);
+    }
 
     fn homes(folder: &Path) -> Vec<PathBuf> {
         let within = fs::read_dir(folder).into_iter().flatten();

@@ -257,6 +257,21 @@ impl LogEntry {
         self
     }
 
+    /// Whether an audit reads it: all that an export may hold.
+    fn is_audited(&self) -> bool {
+        matches!(self, Self::Link { .. }) || self.is_paper() || self.proof().is_some()
+    }
+
+    /// Whether it has somebody's words, without their signature.
+    fn is_unsigned(&self) -> bool {
+        let has_words = matches!(
+            self,
+            Self::Text { .. } | Self::Alert { text: Some(_), .. } | Self::Order { .. }
+        ) || matches!(self, Self::Alert { state: AlertChange::Raised, .. });
+        let is_answer = matches!(self, Self::Order { state: AlertChange::Acknowledged, .. });
+        has_words && !is_answer && self.proof().is_none()
+    }
+
     fn is_paper(&self) -> bool {
         matches!(
             self,
@@ -281,6 +296,19 @@ impl LogLine {
         let is_of_a_note = self.entry.note_key().is_some()
             || matches!(self.entry, LogEntry::Urgent { alert: Some(_), .. });
         self.entry.is_recovered() || is_of_a_note && self.version >= files::SIGNED_VERSION
+    }
+
+    /// Whether it tells of a message that came long after it was written. An order bears no age, so
+    /// only its sender's clock can say so.
+    fn has_waited(&self) -> bool {
+        match &self.entry {
+            LogEntry::Text { note, .. } | LogEntry::Alert { note, .. } => note.waited.is_some(),
+            LogEntry::Order { line, .. } if line.note.by_device.is_none() => {
+                let lag = line.note.sent.map(|sent| self.at.time.duration_since(sent));
+                lag.is_some_and(|it| it.is_positive() && it.unsigned_abs() > provenance::PROMPT)
+            }
+            _ => false,
+        }
     }
 
     /// Ids are printed, and the file may be anybody's.

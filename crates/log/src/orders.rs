@@ -109,6 +109,11 @@ pub fn words(state: Option<AlertChange>, note: &Provenance, text: &str, by: &str
     }
 }
 
+/// Whether an order `to` these channels is for the call of this name.
+pub fn is_for(to: &[String], name: &str) -> bool {
+    to.is_empty() || to.iter().any(|it| it == name)
+}
+
 /// All of its channels, or the word for everybody.
 pub fn addressees(to: &[String]) -> String {
     if to.is_empty() { "Everybody".into() } else { to.join(", ") }

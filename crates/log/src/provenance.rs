@@ -7,6 +7,9 @@ use muster_node::{FRAME_PERIOD, Name};
 use muster_session::report::AlertChange;
 use serde::{Deserialize, Serialize};
 
+/// A message that takes longer to come is marked as late.
+pub const PROMPT: Duration = Duration::from_secs(5);
+
 /// Which note a row tells of. Files before version 4 do not say.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Provenance {
@@ -15,6 +18,9 @@ pub struct Provenance {
     /// When the note was written, by its author's clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sent: Option<Timestamp>,
+    /// The seconds that it had waited on its way, if it was not [`PROMPT`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waited: Option<u32>,
     /// The device that has acknowledged it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub by_device: Option<String>,

@@ -577,7 +577,8 @@ impl Story {
                 LogEntry::Link { late: true, .. }
                     | LogEntry::Urgent { late: true, .. }
                     | LogEntry::Spoke { late: true, .. }
-            ) || line.entry.is_recovered(),
+            ) || line.entry.is_recovered()
+                || line.has_waited(),
             gap: false,
             elsewhere: false,
             call: line.call.clone(),

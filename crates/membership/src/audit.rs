@@ -17,6 +17,8 @@ pub struct Passage {
     pub view: Arc<View>,
     /// How long ago it was committed. Those of a relative are told only once the peer has moved there.
     pub age: Duration,
+    /// This device has caught up on it, so it may have been committed any time before.
+    pub is_fetched: bool,
     /// The view before it, and the vote. View 1 has none, and nor has one that was jumped to.
     pub(crate) made_by: Option<(Arc<View>, Arc<Certified>)>,
 }
@@ -75,7 +77,7 @@ pub enum Flaw {
 
 impl Passage {
     pub(crate) fn new(view: Arc<View>, made_by: Option<(Arc<View>, Arc<Certified>)>) -> Self {
-        Self { view, age: Duration::ZERO, made_by }
+        Self { view, age: Duration::ZERO, is_fetched: false, made_by }
     }
 
     /// The view that this one was made from, if the vote is known.

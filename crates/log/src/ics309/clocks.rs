@@ -4,7 +4,8 @@
 //! timed already at its landmarks: the views and the frames that both saw as they happened.
 //! That gives one time line. What the first log's clock showed along it is the [`Dial`].
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
@@ -62,11 +63,15 @@ pub fn set(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Sighting>, Dial, Vec
     let mut left = Vec::from_iter(logs.into_iter().enumerate().flat_map(runs).enumerate());
     let (mut known, mut dial) = (Landmarks::default(), Dial::default());
     let mut done = BTreeMap::<usize, Vec<Sighting>>::new();
+    // The runs that share landmarks with each other, and none with the first log.
+    let mut islands = Vec::<Vec<usize>>::new();
     while !left.is_empty() {
         // A run may share nothing with the first log, and much with a later one.
         let next = left.iter().position(|(_, run)| known.shared(run).next().is_some());
         let (number, run) = left.remove(next.unwrap_or(0));
         let is_timed = run.log == 0 || known.shared(&run).any(|(.., is_timed)| is_timed);
+        islands.extend((!is_timed && next.is_none()).then(Vec::new));
+        islands.last_mut().filter(|_| !is_timed).into_iter().for_each(|it| it.push(number));
         let before = done.range(..number).next_back().and_then(|(_, rows)| rows.last());
         let times = match next {
             Some(_) => known.times(&run),
@@ -83,6 +88,7 @@ pub fn set(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Sighting>, Dial, Vec
             done.entry(number).or_default().push(Sighting { log: run.log, time, is_timed, row });
         }
     }
+    islands.iter().for_each(|island| follow_the_most(&mut done, island));
     let sightings = Vec::from_iter(done.into_values().flatten());
     let others = sightings.chunk_by(|one, next| one.log == next.log).filter(|it| it[0].log > 0);
     let remarks = others.flat_map(|rows| dial.corrections(&names[rows[0].log], rows));
@@ -92,6 +98,30 @@ pub fn set(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Sighting>, Dial, Vec
     });
     let remarks = dial.settings(&names[0]).chain(remarks).chain(holes).collect();
     (sightings, dial, remarks)
+}
+
+/// Puts the runs of an `island` on the clock that most of their logs agree with. Of two that tie, one
+/// that has gone back since its log's last run loses.
+fn follow_the_most(runs: &mut BTreeMap<usize, Vec<Sighting>>, island: &[usize]) {
+    let clock = |number: &usize| {
+        let first = &runs[number][0];
+        let earlier =
+            runs.range(..number).flat_map(|it| it.1.last()).filter(|it| it.log == first.log);
+        let has_gone_back = earlier.into_iter().any(|it| it.row.time > first.row.time);
+        (first.log, first.row.time.duration_since(first.time), has_gone_back)
+    };
+    let clocks = Vec::from_iter(island.iter().map(clock));
+    let backers = |ahead: SignedDuration| {
+        let alike = clocks.iter().filter(|it| (it.1 - ahead).abs() < UNREMARKED);
+        BTreeSet::from_iter(alike.map(|it| it.0)).len()
+    };
+    let best = clocks
+        .iter()
+        .min_by_key(|(_, ahead, has_gone_back)| (Reverse(backers(*ahead)), *has_gone_back));
+    let ahead = best.map(|it| it.1).unwrap_or_default();
+    for number in island {
+        runs.get_mut(number).into_iter().flatten().for_each(|it| it.time = shifted(it.time, ahead));
+    }
 }
 
 fn runs((log, Log { rows, .. }): (usize, Log)) -> Vec<Run> {

@@ -90,15 +90,11 @@ pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String
         returns.doubt_the_late(&mut copies);
         entries.extend(match event {
             Happening::Spoke => talk(copies),
-            // Of an order's counts, the last stands for all.
-            Happening::OrderCount => {
-                BTreeMap::from_iter(copies.into_iter().map(|it| (it.id.clone(), it)))
-                    .into_values()
-                    .collect()
-            }
+            Happening::OrderCount => copies,
             _ => notes(copies),
         });
     }
+    drop_alerts_from_no_call(&mut entries);
     order::keep(&mut entries);
     entries.sort_by_key(|entry| entry.time);
     // Those that have no place on the time line go by what the clocks showed.
@@ -113,6 +109,29 @@ pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String
     entries.extend(unchecked);
     remarks.extend(entries.iter().filter_map(Entry::remark));
     (entries, remarks)
+}
+
+/// Of an order's counts among these `entries`, the last stands for all.
+pub fn keep_last_counts(entries: &mut Vec<Entry>) {
+    let counts = entries.iter().enumerate().filter(|(_, it)| it.row.event == Happening::OrderCount);
+    let lasts = BTreeMap::from_iter(counts.map(|(at, it)| (it.id.clone(), at)));
+    let mut places = 0..;
+    entries.retain(|it| {
+        let place = places.next();
+        it.row.event != Happening::OrderCount || lasts.get(&it.id) == place.as_ref()
+    });
+}
+
+/// An alert that was raised in no call stands under the calls that it went out in, if it did.
+fn drop_alerts_from_no_call(entries: &mut Vec<Entry>) {
+    let nowhere = crate::NOWHERE.to_string();
+    let alert = |Entry { row, .. }: &Entry| {
+        let sent = row.note.sent.filter(|_| row.event == Happening::Alert)?;
+        Some((row.device.clone(), sent, row.state.map(|it| it as u8), row.note.by_device.clone()))
+    };
+    let sent = entries.iter().filter(|it| it.row.call != nowhere).filter_map(alert);
+    let sent = BTreeSet::from_iter(sent);
+    entries.retain(|it| it.row.call != nowhere || alert(it).is_none_or(|it| !sent.contains(&it)));
 }
 
 /// What to say of those that may stand twice, or at a time that is not theirs.
@@ -203,7 +222,9 @@ fn with_doubts(mut entries: Vec<Entry>, span: SignedDuration) -> Vec<Entry> {
 impl Entry {
     fn of(Sighting { log, time, is_timed, row }: Sighting, authors: &Authors) -> Self {
         let logged_at = (is_timed && !row.is_dated_by_a_file()).then_some(time);
-        let (time, timing) = match row.note.sent.filter(|_| row.note.recovered) {
+        let waited = SignedDuration::from_secs(row.note.waited.unwrap_or_default().into());
+        let is_datable = row.late && waited.is_zero() && is_timed && authors.lag(&row).is_some();
+        let (time, timing) = match row.note.sent.filter(|_| row.note.recovered || is_datable) {
             Some(sent) => {
                 let own = (row.note.own && is_timed).then(|| time.duration_since(row.time));
                 match authors.lag(&row).or(own).map(|lag| shifted(sent, lag)) {
@@ -214,7 +235,8 @@ impl Entry {
                     None => (sent, Timing::Claimed),
                 }
             }
-            None if !is_timed => (time, Timing::Unchecked),
+            None if !is_timed => (shifted(time, -waited), Timing::Unchecked),
+            None if !waited.is_zero() => (shifted(time, -waited), Timing::Late),
             None => (time, if row.late { Timing::Late } else { Timing::Known }),
         };
         let length = SignedDuration::try_from_secs_f32(row.seconds.unwrap_or_default());
@@ -236,14 +258,20 @@ impl Entry {
     /// What to say of a note that only its author's clock has dated.
     fn remark(&self) -> Option<String> {
         let moved = self.time.duration_since(self.row.note.sent?).abs();
+        let time = print::time(self.time, &TimeZone::system());
         let how = match self.timing {
+            Timing::Late if self.row.note.waited.is_none() && moved >= clocks::UNREMARKED => {
+                let sent = print::time(self.row.note.sent?, &TimeZone::system());
+                return Some(format!(
+                    "A message that came at {time} was sent at {sent}, by its sender's clock."
+                ));
+            }
             Timing::Claimed => "which could not be checked".into(),
             Timing::Reckoned if moved >= clocks::UNREMARKED => {
                 format!("corrected by {} s", moved.as_secs())
             }
             _ => return None,
         };
-        let time = print::time(self.time, &TimeZone::system());
         Some(format!(
             "A message of {time} was logged late, and is dated by its sender's clock, {how}."
         ))

@@ -60,7 +60,7 @@ pub struct Row {
 impl Row {
     /// Whether it tells of an order that was for the channel of this name.
     pub fn is_order_for(&self, name: &str) -> bool {
-        self.to.as_ref().is_some_and(|to| to.is_empty() || to.iter().any(|it| it == name))
+        self.to.as_ref().is_some_and(|to| crate::orders::is_for(to, name))
     }
 
     /// The end of its call's id. That stays through every move, and devices move at different times.

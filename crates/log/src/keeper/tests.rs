@@ -24,23 +24,26 @@ fn card(number: u32) -> Card {
     Authority::new("Relief".parse().unwrap(), &[1; 32]).card(&person, 0)
 }
 
+fn config(card: Card) -> Config {
+    Config {
+        identity: card.identity().clone(),
+        card: Some(card),
+        name: "Desk".parse().unwrap(),
+        kind: muster_node::Kind::Person,
+        random: Random::from_seed([1; 32]),
+        addresses: Vec::new(),
+        probe: Probe::default(),
+    }
+}
+
 fn at(ms: u64) -> Time {
     Time::from_micros(1_000 * ms)
 }
 
 impl Desk {
     fn new() -> Self {
-        let (card, name) = (card(0), "Desk".parse::<muster_node::Name>().unwrap());
-        let mut peer = Peer::new(Config {
-            identity: card.identity().clone(),
-            card: Some(card),
-            name: name.clone(),
-            kind: muster_node::Kind::Person,
-            random: Random::from_seed([1; 32]),
-            addresses: Vec::new(),
-            probe: Probe::default(),
-        });
-        let branch_id = peer.start_call(at(0), name, false);
+        let mut peer = Peer::new(config(card(0)));
+        let branch_id = peer.start_call(at(0), "Desk".parse().unwrap(), false);
         let committed = loop {
             match peer.poll_action(at(0)).unwrap() {
                 Action::Event(_, event @ Event::Committed(_)) => break event,
@@ -351,4 +354,19 @@ fn an_alert_is_cancelled_with_the_raising_that_has_replaced_it() {
     };
     assert_eq!(last_of_first(&[&first, &second]), None);
     assert_eq!(last_of_first(&[&first, &second, &end]), Some(second.id().to_string()));
+}
+
+#[test]
+fn a_view_that_was_caught_up_on_is_late_though_the_call_is_live() {
+    for is_fetched in [false, true] {
+        let mut desk = Desk::new();
+        let Event::Committed(mut passage) = desk.committed.clone() else { unreachable!() };
+        // The view that seats a peer is never late.
+        desk.peer = Peer::new(config(card(1)));
+        desk.log.handle_event(&desk.peer, desk.branch_id, &Event::Phase(Phase::Live));
+        passage.is_fetched = is_fetched;
+        desk.log.handle_event(&desk.peer, desk.branch_id, &Event::Committed(passage));
+        let last = entries(desk.stop().path()).pop();
+        assert!(matches!(last, Some(LogEntry::Link { late, .. }) if late == is_fetched));
+    }
 }

@@ -296,3 +296,33 @@ fn the_form_links_to_the_recorder_whose_file_is_there() {
     });
     assert_eq!(merge(logs.into(), None).0[0].recordings(), &paths[1..]);
 }
+
+#[test]
+fn where_the_first_log_is_absent_one_wrong_clock_does_not_move_the_others() {
+    let day = |run: u32, at: f64, behind: f64| {
+        let rows = [view(at, run / 10), text(at + 5.0, &format!("day {}", run / 10))];
+        rows.map(|row| Row {
+            steady: Some((run, row.time.as_microsecond() as u64)),
+            time: shifted(row.time, SignedDuration::from_secs_f64(-behind)),
+            ..row
+        })
+    };
+    let log = |id: u32, behind| [day(20 + id, 0.0, 0.0), day(30 + id, 90_000.0, behind)].concat();
+    let first = || day(21, 0.0, 0.0).to_vec();
+    let times =
+        |(entries, _): (Vec<(i64, i64, usize)>, _)| Vec::from_iter(entries.iter().map(|it| it.0));
+    assert_eq!(times(merged([first(), log(2, -2e8), log(3, 0.0), log(4, 0.0)])), [5, 90_005]);
+    assert_eq!(times(merged([first(), log(2, 2e8), log(3, 0.0)])), [5, 90_005]);
+}
+
+#[test]
+fn an_alert_from_no_call_stands_once_if_it_went_out_and_once_if_it_did_not() {
+    let alert = |at, id, call: &str| {
+        let sent = view(0.0, 2).time;
+        let fields =
+            json!({"event": "alert", "state": "raised", "device": "01", "id": id, "sent": sent});
+        Row { call: call.repeat(16), ..row(at, fields) }
+    };
+    assert_eq!(merged([vec![alert(0.0, "1", "00")]]).0.len(), 1);
+    assert_eq!(merged([vec![alert(0.0, "1", "00"), alert(3.0, "2", "ab")]]).0.len(), 1);
+}
