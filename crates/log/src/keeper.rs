@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use muster_host::lock;
 use muster_node::{
-    BranchId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Order, OrderNews, Out, Peer,
-    Phase, Time, View,
+    BranchId, Deed, DeviceId, Event, Incarnation, Name, Note, NoteNews, Order, OrderNews, Out,
+    Peer, Phase, Time, View,
 };
 use muster_session::ports::{LogPort, Recording};
 use muster_session::report::{AlertChange, OrderCountReport};
@@ -23,7 +23,7 @@ use super::overdue::OverdueLog;
 use super::progress::Progress;
 use super::provenance::PROMPT;
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
-use super::{Frames, LogEntry, Moment, Speaker, call_name};
+use super::{Frames, LogEntry, Moment, Speaker, call_name, deeds};
 
 /// A silence this long ends a stretch of talk.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -50,6 +50,8 @@ pub struct LogKeeper {
     known: BTreeSet<BranchId>,
     /// The calls whose views it learns of as they are made.
     live: BTreeSet<BranchId>,
+    /// Since when there has been any.
+    live_since: Option<Time>,
     /// The last review, and the last that ended a sleep.
     reviewed_at: Time,
     woke_at: Option<Time>,
@@ -96,6 +98,8 @@ impl LogPort for LogKeeper {
             Event::Phase(_) => _ = self.live.remove(&branch_id),
             _ => {}
         }
+        self.live_since =
+            self.live.first().map(|_| self.live_since.unwrap_or_else(muster_node::now));
         let news = match event {
             Event::Committed(passage) => {
                 let view = &passage.view;
@@ -242,9 +246,15 @@ impl LogPort for LogKeeper {
         (stretch.time.time, &mut stretch.take)
     }
 
-    fn handle_deed(&mut self, change: muster_session::org::plan::Change) {
-        let entry = LogEntry::Deed { change: change.into() };
-        self.note(Moment::now(), super::NOWHERE, LogNews::Entry(entry));
+    fn handle_deeds(&mut self, peer: &Peer, new: &[Deed]) {
+        // Whoever has only just come into reach is given all that they have missed.
+        let has_waited = self.live_since.is_none_or(|it| muster_node::now() - it < PROMPT);
+        let valid = new.iter().filter(|it| !peer.plan().is_void(it));
+        let rows = valid.map(|it| deeds::fact(it, has_waited && it.by.deputy != peer.device()));
+        let rows = Vec::from_iter(rows);
+        if !rows.is_empty() {
+            self.has_lost |= !self.send(ToWriter::Rows(Moment::now(), rows));
+        }
     }
 
     fn handle_recording(&mut self) {
@@ -331,7 +341,9 @@ impl LogPort for LogKeeper {
                 |call_id| calls.get(&call_id).map(|it| (it.branch_id(), it.charter.name.clone()));
             let notes = facts::recovered(peer.board(), Some(peer.device()), present);
             let orders = orders::recovered(peer.orders(), (peer.device(), &own_title(peer)));
-            if self.send(ToWriter::Held(Box::new(notes.chain(orders)))) {
+            if self
+                .send(ToWriter::Held(Box::new(notes.chain(orders).chain(deeds::recovered(peer)))))
+            {
                 self.recount_in = RECOUNT;
             }
         }
@@ -378,6 +390,7 @@ impl LogKeeper {
             cut_off: BTreeSet::new(),
             known: BTreeSet::new(),
             live: BTreeSet::new(),
+            live_since: None,
             reviewed_at: muster_node::now(),
             woke_at: None,
             vetted: BTreeSet::new(),

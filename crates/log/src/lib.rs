@@ -9,6 +9,7 @@
 mod arrears;
 mod chain;
 mod command;
+mod deeds;
 mod ends;
 mod facts;
 mod files;
@@ -172,7 +173,7 @@ enum LogEntry {
     /// A member has vouched for a device whose way in was doubted.
     LetIn { device: String, name: Option<Name>, by: String },
     /// A deputy has changed the plan. The line's time is when this device got the deed.
-    Deed { change: Box<muster_session::org::plan::Change> },
+    Deed(deeds::DeedLine),
     /// This device reaches no majority.
     CutOff,
     /// It does again.
@@ -279,12 +280,13 @@ impl LogEntry {
         )
     }
 
-    /// Tells a text, or a change of an alert, from every other.
+    /// Tells a text, a deed, or a change of an alert or an order, from every other.
     fn note_key(&self) -> Option<String> {
         match self {
             Self::Alert { note, state, .. } => note.key(Some(*state)),
             Self::Text { note, .. } => note.key(None),
             Self::Order { line, state, .. } => line.note.key(Some(*state)),
+            Self::Deed(deed) => deed.id.clone(),
             _ => None,
         }
     }
@@ -303,6 +305,7 @@ impl LogLine {
     fn has_waited(&self) -> bool {
         match &self.entry {
             LogEntry::Text { note, .. } | LogEntry::Alert { note, .. } => note.waited.is_some(),
+            LogEntry::Deed(deed) => deed.late,
             LogEntry::Order { line, .. } if line.note.by_device.is_none() => {
                 let lag = line.note.sent.map(|sent| self.at.time.duration_since(sent));
                 lag.is_some_and(|it| it.is_positive() && it.unsigned_abs() > provenance::PROMPT)

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use muster_session::report::AlertChange;
 use muster_session::session::URGENT_LIMIT;
 
-use super::{Frames, LogEntry, LogLine, Provenance};
+use super::{Frames, LogEntry, LogLine, Provenance, deeds};
 
-/// Leaves one line for each transmission, press, note and cancel.
+/// Leaves one line for each transmission, press, note, cancel and deed.
 pub fn retain(lines: &mut Vec<LogLine>) {
     let (mut talk, mut heard, mut pressers) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
     // The run of the program that first logged each.
@@ -40,6 +40,8 @@ pub fn retain(lines: &mut Vec<LogLine>) {
         }),
     });
     join_cancels(lines);
+    deeds::drop_repeats(lines);
+    deeds::put_in_order(lines);
 }
 
 /// One cancel ends every raising of an alert, and word of it may come for each. It goes by the last

@@ -11,6 +11,7 @@ use muster_session::session::safety_code;
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Auditor, LinkFacts, Outcome};
+use super::deeds::DeedLine;
 use super::files::{EXACT_VERSION, SIGNED_VERSION};
 use super::orders::{self, OrderLine};
 use super::papers::{LoggedPapers, Marks, title};
@@ -333,7 +334,7 @@ impl Story {
                     ..self.about(line, Happening::LetIn, device.clone())
                 }
             }
-            LogEntry::Deed { change } => Row {
+            LogEntry::Deed(DeedLine { change, .. }) => Row {
                 by: Some(change.by.clone()),
                 device: Some(change.device.clone()).filter(|it| !it.is_empty()),
                 text: Some(change.to_string()),

@@ -59,6 +59,8 @@ pub enum ToWriter {
     Hurry,
     /// The rows of all the notes that the peer holds, to be written if the log lacks them.
     Held(Box<dyn Iterator<Item = (BranchId, LogEntry)> + Send>),
+    /// Rows that have come together.
+    Rows(Moment, Vec<(BranchId, LogEntry)>),
     /// Some notes found the queue full.
     Overflowed,
     /// The last steps of each call that an earlier life has saved, and the view that they lead to.
@@ -153,7 +155,7 @@ impl LogWriter {
         self.talking = (!self.unwritten.is_empty()).then(String::new);
         for owed in arrears::read(&folder) {
             let lacking = self.noted.lacking(owed.rows);
-            self.add_late(lacking);
+            self.add_all(Moment::now(), lacking);
             self.arrears.insert(owed.file);
         }
         // Writing that talk may push out old files. The first message says which calls go on.
@@ -197,6 +199,7 @@ impl LogWriter {
             }
             ToWriter::Saved(calls) => self.take_up(calls),
             ToWriter::Note(note) => self.add(*note),
+            ToWriter::Rows(time, rows) => self.add_all(time, rows),
             ToWriter::Hurry => {}
             ToWriter::Held(rows) => {
                 let lacking = self.noted.recount(rows);
@@ -205,7 +208,7 @@ impl LogWriter {
                     _ => None,
                 });
                 let _ = self.unlogged.take().map(|keeper| keeper.send(alerts.collect()));
-                self.add_late(lacking);
+                self.add_all(Moment::now(), lacking);
                 let _ = self.write();
             }
             ToWriter::Overflowed => self.admit_loss(Moment::now()),
@@ -227,9 +230,9 @@ impl LogWriter {
         }
     }
 
-    fn add_late(&mut self, rows: Vec<(BranchId, LogEntry)>) {
+    fn add_all(&mut self, time: Moment, rows: Vec<(BranchId, LogEntry)>) {
         for (branch_id, entry) in rows {
-            self.add(LogNote(Moment::now(), branch_id, LogNews::Entry(entry)));
+            self.add(LogNote(time, branch_id, LogNews::Entry(entry)));
         }
     }
 
@@ -452,7 +455,7 @@ impl ToWriter {
     fn is_pressing(&self) -> bool {
         match self {
             Self::Note(note) => matches!(&note.2, LogNews::Entry(it) if it.note_key().is_some()),
-            other => matches!(other, Self::Hurry),
+            other => matches!(other, Self::Hurry | Self::Rows(..)),
         }
     }
 }

@@ -48,8 +48,10 @@ fn a_channel_s_export_has_its_orders_and_passes_no_text_without_its_signature() 
 fn a_text_and_an_order_that_have_waited_are_late() {
     let [ann, bo] = team();
     let (mut anns, address) = ann.up(&[]);
-    let bos = bo.up(&["--via", &address]).0;
-    anns.until("view", |view| view["members"][1].is_string());
+    let mut bos = bo.up(&["--via", &address]).0;
+    for process in [&mut anns, &mut bos] {
+        process.until("view", |view| view["members"][1].is_string());
+    }
     drop(bos);
     ann.ask(&["text", "Gave 10 mg"]);
     ann.ask(&["order", "Evacuate"]);
@@ -63,6 +65,26 @@ fn a_text_and_an_order_that_have_waited_are_late() {
     let line = form.lines().find(|it| it.contains("Gave 10 mg")).unwrap();
     let time: Timestamp = line.split(',').next().unwrap().parse().unwrap();
     assert!(time.duration_since(written) < SignedDuration::from_secs(6), "{written}: {form}");
+}
+
+#[test]
+fn a_deed_that_the_log_has_lost_gets_its_row_once() {
+    let [ann, _] = team();
+    let anns = ann.up(&[]);
+    ann.ask(&["assign", "NORTH", "B1"]);
+    drop(anns);
+    fs::remove_dir_all(ann.home.join("log")).unwrap();
+    _ = fs::remove_file(ann.home.join("noted"));
+    for (division, count) in [("SOUTH", 2), ("EAST", 3)] {
+        let _anns = ann.up(&[]);
+        ann.ask(&["assign", division, "B1"]);
+        let moves = eventually(|| {
+            let mut rows = rows(&ann, "plan");
+            rows.retain(|it| it["device"].is_string());
+            rows.last()?["text"].as_str()?.contains(division).then_some(rows)
+        });
+        assert!(moves.len() == count && moves[0]["late"] == true, "{moves:?}");
+    }
 }
 
 #[test]

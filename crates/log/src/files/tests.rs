@@ -225,8 +225,11 @@ fn a_text_outlasts_its_file_and_the_log_says_that_files_have_gone() {
 
 #[test]
 fn an_export_that_is_cut_anywhere_is_noticed() {
-    let lines =
-        [2, 3, 3, VERSION].map(|version| LogLine { entry: LogEntry::Ended, version, ..line(1) });
+    let lines = [2, 3, 3, VERSION].map(|version| LogLine {
+        entry: LogEntry::Guest { device: "01".into() },
+        version,
+        ..line(1)
+    });
     let (file, mut whole) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
     export(&lines, 0, None, &mut whole).unwrap();
     for length in 0..=whole.len() {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use muster_node::{
-    BranchId, DeviceId, Event, Incarnation, Note, NoteNews, Order, OrderNews, Peer, Time, View,
+    BranchId, Deed, DeviceId, Event, Incarnation, Note, NoteNews, Order, OrderNews, Peer, Time,
+    View,
 };
 
 use super::Recording;
@@ -59,8 +60,8 @@ pub trait LogPort: Send {
     /// Writes the fact that this `news` tells of. The board is ahead of its news, and may have later ones.
     fn handle_note(&mut self, peer: &Peer, branch_id: BranchId, news: &NoteNews);
 
-    /// A deputy has signed this, and the device has just got it.
-    fn handle_deed(&mut self, change: crate::org::plan::Change);
+    /// Deputies have signed these, and the device has just got them.
+    fn handle_deeds(&mut self, peer: &Peer, deeds: &[Deed]);
 
     /// The same for an order.
     fn handle_order(&mut self, peer: &Peer, news: &OrderNews);
@@ -68,7 +69,7 @@ pub trait LogPort: Send {
     /// Writes who lacks an order of this device's by now.
     fn handle_order_count(&mut self, order: &Order, count: &OrderCountReport);
 
-    /// Writes the texts, alerts and orders that `peer` holds and the log has lost, and has it hold on to those
+    /// Writes the texts, alerts, orders and deeds that `peer` holds and the log has lost, and has it hold on to those
     /// that the log has yet to sync. Call it about once a second.
     fn recover_notes(&mut self, now: Time, peer: &mut Peer);
 

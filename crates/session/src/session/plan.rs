@@ -134,9 +134,7 @@ impl Session {
         self.recount_orders(cx);
         let plan = cx.peer.plan();
         let valid = deeds.iter().filter(|deed| !plan.is_void(deed));
-        self.log
-            .iter_mut()
-            .for_each(|log| valid.clone().for_each(|it| log.handle_deed(Change::of(it))));
+        self.log.iter_mut().for_each(|log| log.handle_deeds(cx.peer, &deeds));
         let concerns = |act: &Act| match act {
             Act::Revocation(_) | Act::Reinstatement { .. } | Act::Closing { .. } => true,
             _ => act.subject().is_some_and(|it| it.device == self.device),
