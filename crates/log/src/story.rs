@@ -208,7 +208,7 @@ pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
 impl Story {
     /// Takes the call's next line.
     fn read(&mut self, line: &LogLine, verify: bool, others: &Stories) {
-        if verify && matches!(line.entry, LogEntry::Order { .. }) {
+        if verify && matches!(line.entry, LogEntry::Order { proof: Some(_), .. }) {
             let Some(organisation) = orders::authority(line) else {
                 self.flaw.get_or_insert("an order is not as its sender signed it".into());
                 return;
