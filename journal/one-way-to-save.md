@@ -4,7 +4,7 @@ Area: storage. Status: decided.
 
 **The problem.** Commands waited for the disk in four ways: a list of notes' waiters, one of orders', one of "deciders", and two receipts from the disk's thread.
 A stop flushed the notes and the calls' records, and nothing else. Each new kind of saved thing had to remember all of that, and orders, watches and deeds each forgot a part.
-[Five bugs](bugs/shown-and-not-saved.md) came of it.
+[Six bugs](bugs/shown-and-not-saved.md) came of it.
 
 | Option | Verdict |
 | --- | --- |

@@ -48,7 +48,7 @@ pub fn init(
     take_card(path, &card, replace).map(|()| OrgReport::Initialised(Cardholder::of(&card)))
 }
 
-/// Refuses a card that would cut off an alert or a roll call that stands, or notes that nobody else has.
+/// Refuses a card that would cut off an alert or a roll call that stands, or notes or orders that nobody else has.
 fn spare_notes(path: &Path, card: &Card) -> Result<(), Failure> {
     let home = Home::open(path);
     let me = match &home {
@@ -76,10 +76,12 @@ fn spare_notes(path: &Path, card: &Card) -> Result<(), Failure> {
             })
     };
     let standing = board.all().filter(is_lost).filter(|it| it.stands() && it.note.author == me);
+    let unsent = Unsent::of(board.unsent().filter(is_lost));
+    let keeps_orders = me == card.credential().device;
     let loss = Loss {
         has_alert: standing.clone().any(Held::is_standing_alert),
         has_roll_call: !standing.clone().all(Held::is_standing_alert),
-        unsent: Unsent::of(board.unsent().filter(is_lost)),
+        unsent: if keeps_orders { unsent } else { unsent.and_orders(&store.peek_orders(me), me) },
     };
     loss.words().map_or(Ok(()), |words| {
         Err(Reason::NotPossible.because(format!(

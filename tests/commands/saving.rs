@@ -73,3 +73,25 @@ fn a_watch_is_stopped_on_a_device_that_never_had_one() {
     let _anns = ann.up(&[]);
     assert_eq!(ann.ask(&["board", "--stop"])["event"], "stopped_watching");
 }
+
+#[test]
+fn a_new_card_deletes_no_order_that_nobody_else_has_unasked() {
+    let [ann, bo] = team();
+    let (mut anns, _) = ann.up(&[]);
+    ann.ask(&["order", "Evacuate"]);
+    assert_eq!(ann.ask(&["status"])["unsent"]["orders"], 1);
+    let stop = |process: &mut Process| {
+        process.signal(Signal::SIGINT);
+        assert_eq!(process.exit(), 0);
+    };
+    stop(&mut anns);
+    let card = bo.home.join("card").display().to_string();
+    assert!(ann.run(&["init", "--replace", &card]).fails(3, "not_possible").contains("orders"));
+
+    let (mut bos, address) = bo.up(&[]);
+    let (mut anns, _) = ann.up(&["--via", &address]);
+    bos.next("order");
+    eventually(|| (ann.ask(&["status"])["unsent"]["orders"] == 0).then_some(()));
+    stop(&mut anns);
+    ann.ask(&["init", "--replace", &card]);
+}

@@ -83,19 +83,30 @@ pub struct Count {
     pub lacks_carrier: bool,
 }
 
-/// What would be lost with this device's notes.
+/// What would be lost with this device's notes and orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Unsent {
     /// Its texts, alerts and cancels that nobody else is known to have.
     pub texts: usize,
     pub alert: bool,
     pub cancel: bool,
-    /// Its answer to an alert or a roll call, whose sender is not known to have it.
+    /// Its answer to an alert, a roll call or an order, whose sender is not known to have it.
     #[serde(default)]
     pub answer: bool,
+    /// Its orders, and cancels of orders.
+    #[serde(default)]
+    pub orders: usize,
 }
 
 impl Unsent {
+    /// The same, with what the device `me` has on its `shelf`.
+    pub fn and_orders(self, shelf: &muster_node::Shelf, me: muster_node::DeviceId) -> Self {
+        shelf.unsent().fold(self, |sum, order| match order.sender() == me {
+            true => Self { orders: sum.orders + 1, ..sum },
+            false => Self { answer: true, ..sum },
+        })
+    }
+
     pub fn of<'a>(notes: impl Iterator<Item = &'a Held>) -> Self {
         notes.fold(Self::default(), |sum, held| match held.note.body {
             _ if held.is_answered() => Self { answer: true, ..sum },

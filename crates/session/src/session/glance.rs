@@ -144,7 +144,7 @@ impl Session {
             ring: cx.peer.current_ring().map(|ring| RingNews::new(ring).into()),
             missed: self.standby.desk.missed(self.moment(cx)),
             ended_calls: self.notes_besides(cx, &open),
-            unsent: Unsent::of(cx.peer.board().unsent()),
+            unsent: Unsent::of(cx.peer.board().unsent()).and_orders(cx.peer.orders(), self.device),
             watched_by: self.watchers(cx),
             orders: self.order_states(cx).into_iter().filter(|it| !it.cleared).collect(),
             calls: calls

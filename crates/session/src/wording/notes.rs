@@ -166,12 +166,13 @@ pub fn contact(line: &Unanswered) -> String {
 }
 
 /// What would be lost, if anything.
-pub fn unsent(Unsent { texts, alert, cancel, answer }: Unsent) -> Option<String> {
+pub fn unsent(Unsent { texts, alert, cancel, answer, orders }: Unsent) -> Option<String> {
     let parts = [
         alert.then(|| "your alert".into()),
         cancel.then(|| "the cancel of your alert".into()),
-        answer.then(|| "your answer to an alert or a roll call".into()),
+        answer.then(|| "your answer to an alert, a roll call or an order".into()),
         (texts > 0).then(|| format!("{texts} of your texts")),
+        (orders > 0).then(|| format!("{orders} of your orders and their cancels")),
     ];
     let parts = Vec::from_iter(parts.into_iter().flatten());
     (!parts.is_empty()).then(|| format!("Nobody else has {} yet.", parts.join(", or ")))

@@ -37,6 +37,10 @@ impl Session {
     pub(in crate::session) fn left_unsent(&self, cx: &Context, id: BranchId) -> Option<Report> {
         let notes =
             Unsent::of(cx.peer.board().unsent().filter(|it| it.note.call_id == id.call_id()));
+        // An order goes out through any call.
+        let is_last =
+            self.is_stopping || !self.calls.iter().any(|(it, call)| *it != id && call.is_shown());
+        let notes = if is_last { notes.and_orders(cx.peer.orders(), self.device) } else { notes };
         (notes != Unsent::default() && !self.notes.partings.contains_key(&id.call_id()))
             .then(|| Report::Unsent { notes, call: id.to_string() })
     }
