@@ -2,6 +2,7 @@
 
 mod cancels;
 mod changes;
+mod doubted;
 mod errands;
 mod few;
 mod lore;
@@ -136,6 +137,9 @@ pub(crate) struct Marks {
     pub last_seen: Option<(Position, i64)>,
     #[serde(skip)]
     pub doubts: Doubts,
+    /// Of an alert: the members whom its author doubts. Others pass it to those once they are let in.
+    #[serde(skip)]
+    pub doubted: Devices,
 }
 
 /// Marks that are saved apart, since homes of format 5 lack them.

@@ -33,7 +33,7 @@ use self::shortlist::Shortlist;
 use crate::board::{Errand, listed};
 use crate::envelope::{Audience, TAG, ViewKey, Word};
 use crate::note::Devices;
-use crate::{Board, Held, Note, NoteId};
+use crate::{Board, Body, Held, Note, NoteId};
 
 /// How long a key outlives its view, and an envelope waits for its key.
 const GRACE: Duration = ms(2_000);
@@ -104,8 +104,12 @@ pub struct Scope<'a> {
     pub board: &'a mut Board,
     /// The call, through all its moves.
     pub call_id: CallId,
-    /// Whether a device may read what is said here. Nothing is taken from one that may not.
+    /// Whether a device may read what is said here. Nothing but a call for help is taken from one that may not.
     pub may_hear: &'a dyn Fn(&DeviceId) -> bool,
+    /// Whether it is banned, so that not even that is taken.
+    pub is_out: &'a dyn Fn(&DeviceId) -> bool,
+    /// Whether it may not hear only until somebody lets it in.
+    pub awaits_let_in: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether the person would be played this device's voice. No note by or from any other is taken.
     pub is_heard: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether this device has seen the hang-up of a stay.
@@ -121,6 +125,11 @@ pub struct Scope<'a> {
 }
 
 impl Scope<'_> {
+    /// Whether we would take a note of this kind from its `author` now.
+    fn trusts(&self, author: &DeviceId, body: &Body) -> bool {
+        (self.may_hear)(author) || body.is_urgent() && !(self.is_out)(author)
+    }
+
     /// Whether a first try, and its receipt, go as one datagram each. A reliable message has a copy
     /// and an acknowledgement besides, and every returner is owed some.
     fn is_air_dear(&self) -> bool {

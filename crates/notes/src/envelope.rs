@@ -11,9 +11,9 @@ use muster_consensus::{Seat, SeatIndex, Seats, View, ViewNumber};
 use muster_keys::EpochSecret;
 use serde::{Deserialize, Serialize};
 
-use crate::Board;
 use crate::board::{Fact, Moment, Stays};
 use crate::note::{Content, Devices, NoteId};
+use crate::{Board, Held};
 
 /// The first byte of every envelope. No message of membership's begins with it.
 pub(crate) const TAG: u8 = 0x7f;
@@ -78,7 +78,7 @@ pub(crate) struct Tally {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Gloss {
     pub stands: bool,
-    pub predates_bar: bool,
+    pub rare: Option<Box<Rare>>,
     /// See [`crate::board::MoreMarks`].
     pub struck: Devices,
     /// See [`crate::board::Doubts`].
@@ -88,6 +88,23 @@ pub(crate) struct Gloss {
     /// See [`crate::board::Memory`].
     pub shown: BTreeMap<DeviceId, bool>,
     pub cancels: Vec<Fact>,
+}
+
+/// The part of a gloss that is mostly empty, and then takes one byte.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct Rare {
+    pub predates_bar: bool,
+    /// See [`crate::board::Marks`].
+    pub doubted: Devices,
+}
+
+impl Rare {
+    pub const NONE: Self = Self { predates_bar: false, doubted: Devices::new() };
+
+    fn of(held: &Held, view: &View, me: &DeviceId) -> Option<Box<Self>> {
+        let (predates_bar, doubted) = (held.predates_bar(view, me), held.marks.doubted.clone());
+        Some(Self { predates_bar, doubted }).filter(|it| *it != Self::NONE).map(Box::new)
+    }
 }
 
 /// A note's moment, and its call if that is not the envelope's.
@@ -156,7 +173,7 @@ impl Word {
     pub fn give(now: Time, view: &View, note: &crate::Note, board: &Board, me: &DeviceId) -> Self {
         let gloss = board.get(note.id()).map(|it| Gloss {
             stands: it.stands(),
-            predates_bar: it.predates_bar(view, me),
+            rare: Rare::of(it, view, me),
             struck: it.marks.more.struck.clone(),
             stays: PackedStays::new(view, &it.marks.doubts.stays),
             age: it.age(now),

@@ -1,6 +1,7 @@
 //! Alerts and texts among faults. The checker judges each run too.
 
 mod chains;
+mod doubted;
 mod ended;
 mod lost;
 mod missing;

@@ -132,6 +132,8 @@ impl Peer {
                     board: &mut self.board,
                     call_id,
                     may_hear: &|device| call.membership.may_hear(device),
+                    is_out: &|device| call.membership.shuts_out(device),
+                    awaits_let_in: &|device| call.membership.awaits_let_in(device),
                     is_heard: &|device| line.heard_in(device).is_some(),
                     has_ended: &|stay| call.membership.has_ended(stay),
                     gives,

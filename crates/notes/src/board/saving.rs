@@ -11,7 +11,7 @@ use muster_base::{BranchId, CallId, DeviceId, Time, ms, wire};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Doubts, Fact, Held, Marks, Memory, MoreMarks, News};
-use crate::note::{Note, NoteId, Position};
+use crate::note::{Devices, Note, NoteId, Position};
 
 /// How long marks wait.
 const LAZE: Duration = ms(2_000);
@@ -50,6 +50,8 @@ enum Change {
     LastSeen(NoteId, (Position, i64)),
     /// It follows the note's [`Self::Marks`].
     Doubts(NoteId, Doubts),
+    /// It follows the note's [`Self::Marks`].
+    Doubted(NoteId, Devices),
 }
 
 #[derive(Default)]
@@ -109,6 +111,9 @@ impl Board {
                 }
                 Change::Doubts(id, doubts) => {
                     self.get_mut(id).into_iter().for_each(|it| it.marks.doubts.clone_from(&doubts))
+                }
+                Change::Doubted(id, all) => {
+                    self.get_mut(id).into_iter().for_each(|it| it.marks.doubted.clone_from(&all))
                 }
                 Change::Fact(call_id, fact) => {
                     *self.revisions.entry(call_id).or_default() += 1;
@@ -344,6 +349,9 @@ impl Board {
             }
             if held.marks.doubts != Doubts::default() {
                 changes.push(Change::Doubts(held.note.id(), held.marks.doubts.clone()));
+            }
+            if !held.marks.doubted.is_empty() {
+                changes.push(Change::Doubted(held.note.id(), held.marks.doubted.clone()));
             }
             changes.extend(held.marks.last_seen.map(|it| Change::LastSeen(held.note.id(), it)));
         }

@@ -10,7 +10,9 @@ use muster_net::{Delivery, Health, Ping, Work};
 
 use super::pace::{Load, ORDINARY, REPORTS, SHORT, URGENT};
 use super::{Contact, Courier, GRACE, Scope};
+use crate::board::Marks;
 use crate::envelope::Word;
+use crate::note::Devices;
 use crate::{Held, News, Note, NoteId};
 
 /// The first wait for an answer in each lane, besides two round trips; and the longest.
@@ -83,8 +85,21 @@ type Debts = BTreeMap<(DeviceId, DeviceId), Vec<Arc<Note>>>;
 
 impl Courier {
     fn members<'a>(&self, cx: &Scope, view: &'a View) -> Members<'a> {
-        let others =
-            view.seats.iter().filter(|it| it.device != self.me.0 && (cx.may_hear)(&it.device));
+        self.members_who(cx, view, cx.may_hear)
+    }
+
+    /// Those who are told that their alerts have been saved and answered.
+    fn authors<'a>(&self, cx: &Scope, view: &'a View) -> Members<'a> {
+        self.members_who(cx, view, &|it| (cx.may_hear)(it) || !(cx.is_out)(it))
+    }
+
+    fn members_who<'a>(
+        &self,
+        cx: &Scope,
+        view: &'a View,
+        test: &dyn Fn(&DeviceId) -> bool,
+    ) -> Members<'a> {
+        let others = view.seats.iter().filter(|it| it.device != self.me.0 && test(&it.device));
         let present = |seat: &Seat| cx.net.health(&seat.incarnation)?.present_since;
         others.map(|seat| (seat.device, (&**seat, present(seat)))).collect()
     }
@@ -96,7 +111,7 @@ impl Courier {
         let mut debts = std::mem::take(&mut self.debts(cx, view, &members, &open)[URGENT]);
         debts.retain(|(_, author), _| *author == self.me.0);
         self.fly(cx, (view, &members, &open), URGENT, &debts);
-        self.report(cx, &members, &open);
+        self.report(cx, &self.authors(cx, view), &open);
         self.tell_tallies(cx, view, &members);
     }
 
@@ -113,8 +128,9 @@ impl Courier {
         for lane in [URGENT, ORDINARY] {
             self.fly(cx, (view, &members, &open), lane, &debts[lane]);
         }
-        self.report(cx, &members, &open);
-        self.run_errands(cx, &members, &open);
+        let authors = self.authors(cx, view);
+        self.report(cx, &authors, &open);
+        self.run_errands(cx, &authors, &open);
         self.hand_on(cx, view, &members);
         self.tell_tallies(cx, view, &members);
         if let Some((note, _)) = self.position.take().filter(|(_, at)| cx.now - *at < GRACE) {
@@ -158,13 +174,15 @@ impl Courier {
                 true => held.note.is_for(it) || held.got().contains(it),
                 false => held.is_meant_for(it),
             };
-            BTreeSet::from_iter(
-                seated.filter(|it| !was_let_in(it) && !held.marks.more.struck.contains(it)),
-            )
+            seated.filter(|it| !was_let_in(it)).partition(|it| (cx.awaits_let_in)(it))
         };
-        for (id, devices) in Vec::from_iter(own.map(|held| (held.note.id(), shut_out(held)))) {
-            if !devices.is_empty() {
-                cx.board.mark(cx.now, id, |marks| marks.more.struck.extend(devices));
+        for (id, lists) in Vec::from_iter(own.map(|held| (held.note.id(), shut_out(held)))) {
+            let (doubted, struck): (Devices, Devices) = lists;
+            let name = |marks: &mut Marks| {
+                marks.doubted.extend(doubted);
+                marks.more.struck.extend(struck);
+            };
+            if cx.board.mark(cx.now, id, name) {
                 cx.board.save_by(cx.now, id);
                 self.contacts.values_mut().for_each(|contact| _ = contact.holds.remove(&id));
             }
@@ -191,7 +209,7 @@ impl Courier {
             // An alert that ends another waits for a press, like any that goes beyond its readers.
             let is_free = cx.repeats || !held.note.body.can_stand();
             to.retain(|it| {
-                is_free && !held.marks.more.struck.contains(it)
+                is_free && !held.is_kept_from(view, it)
                     || held.is_meant_for(it)
                     || *it == held.note.author
             });

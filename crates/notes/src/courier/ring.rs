@@ -51,22 +51,21 @@ impl Courier {
         let author = held.note.author;
         let is_alert = held.is_standing_alert();
         let is_owed = held.owed().iter().any(|it| members.contains_key(it));
-        if !(is_owed || is_alert)
-            || !((cx.may_hear)(&author) || held.predates_bar(view, &self.me.0))
-        {
+        let is_trusted = cx.trusts(&author, &held.note.body);
+        if !(is_owed || is_alert) || !(is_trusted || held.predates_bar(view, &self.me.0)) {
             return Vec::new();
         }
         self.look_later(cx.now);
         let is_gone = members.get(&author).is_none_or(|(_, present)| present.is_none());
-        let is_for_all = is_alert && cx.repeats && (cx.may_hear)(&author);
-        let witness = is_for_all.then(|| self.witness(members, held)).flatten();
+        let is_for_all = is_alert && cx.repeats && is_trusted;
+        let witness = is_for_all.then(|| self.witness(view, members, held)).flatten();
         let is_for_all = is_for_all && witness.is_none();
         let mut next = Vec::from_iter(self.gives_back(members, held).then_some(author));
         let mut turns = Vec::from_iter(witness.map(|it| (it, Passed::default())));
         let reads = |(device, _): &(DeviceId, _)| {
             *device != author
                 && held.may_go_to(view, device)
-                && (is_for_all && !held.marks.more.struck.contains(device) || held.is_for(device))
+                && (is_for_all && !held.is_kept_from(view, device) || held.is_for(device))
         };
         let mut passed = Passed::default();
         for (device, since) in self.ring(members).filter(reads) {
@@ -167,8 +166,10 @@ impl Courier {
         };
         for id in Vec::from_iter(cx.board.pick(open).filter(is_open).map(|it| it.note.id())) {
             self.look_later(cx.now);
+            let is_trusted =
+                cx.board.get(id).is_some_and(|it| cx.trusts(&it.note.author, &it.note.body));
             let Some(held) = cx.board.get_mut(id) else { continue };
-            if (cx.may_hear)(&held.note.author) {
+            if is_trusted {
                 held.trusted_in = seat.filter(|_| is_informed);
             } else if held.trusted_in == seat {
                 held.vouched_in = seat;
@@ -209,7 +210,7 @@ impl Courier {
 
     /// An alert may have been cancelled while we were away. So before it goes to anybody new, it goes
     /// to this member, who would know: a reader, or else the one who has been seated longest.
-    fn witness(&self, members: &Members, held: &Held) -> Option<(DeviceId, Time)> {
+    fn witness(&self, view: &View, members: &Members, held: &Held) -> Option<(DeviceId, Time)> {
         let has_stayed =
             !held.is_second_hand && self.ring(members).any(|(_, since)| since <= held.came_at);
         let mut others = self.contacts.iter().filter(|(device, _)| **device != held.note.author);
@@ -218,7 +219,7 @@ impl Courier {
         }
         let may_know = |(device, _): &(DeviceId, _)| {
             *device != held.note.author
-                && !held.marks.more.struck.contains(device)
+                && !held.is_kept_from(view, device)
                 && !self.is_dead_end(device, held)
         };
         let all = self.ring(members).filter(may_know);

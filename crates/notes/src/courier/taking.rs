@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use muster_base::{Signature, ms, wire};
+use muster_base::{DeviceId, Signature, ms, wire};
 use muster_consensus::{Kind, Seat, View};
 use muster_net::Delivery;
 
 use super::pace::{ORDINARY, Pace, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
 use crate::board::{Doubts, Marks, tenure};
-use crate::envelope::{Envelope, Gloss, Word};
+use crate::envelope::{Envelope, Gloss, Rare, Word};
 use crate::note::{Content, Devices};
 use crate::{Body, Held, Note, NoteId};
 
@@ -64,9 +64,8 @@ impl Courier {
         let (from, words) = key.open(self.audience(envelope.header.audience)?, &envelope)?;
         let (view, seat) = (key.view.clone(), key.seat);
         let newest = self.keys.last().and_then(|(key, _)| key.view.seat(&from.device));
-        let is_believed = arrival.from.is_none_or(|link| link == from.incarnation)
-            && newest.is_none_or(|seat| seat.incarnation == from.incarnation)
-            && (cx.may_hear)(&from.device);
+        let is_current = arrival.from.is_none_or(|link| link == from.incarnation)
+            && newest.is_none_or(|seat| seat.incarnation == from.incarnation);
         let is_spread = arrival.from.is_none();
         let mut letter = Letter {
             view: &view,
@@ -77,7 +76,7 @@ impl Courier {
             replies: Vec::new(),
         };
         for word in words.into_iter().take(MAX_WORDS) {
-            if !is_believed {
+            if !(is_current && is_believed(cx, &from.device, &word)) {
                 if let Word::Give(content, ..) = word
                     && !(cx.may_hear)(&content.author)
                     && content.author == from.device
@@ -254,8 +253,9 @@ impl Courier {
         if !gloss.cancels.is_empty() {
             self.take_lore(cx, from, &gloss.cancels);
         }
+        let rare = gloss.rare.as_deref().unwrap_or(const { &Rare::NONE });
         let is_first_hand = author == from.device;
-        let is_shut_out = author != me && !(cx.may_hear)(&author);
+        let is_shut_out = author != me && !cx.trusts(&author, &content.body);
         let is_for_us = is_first_hand
             || author == me
             || content.is_for(&me)
@@ -264,7 +264,7 @@ impl Courier {
             && is_for_us
             && !(letter.is_old && matches!(content.body, Body::Position(_)))
             && match is_shut_out {
-                true => cx.gives && gloss.predates_bar && !self.refused.has(content.id()),
+                true => cx.gives && rare.predates_bar && !self.refused.has(content.id()),
                 false => author == me || (cx.is_heard)(&author),
             };
         // We strike the readers of our own text ourselves: our count must name them, and our person may
@@ -316,6 +316,7 @@ impl Courier {
             _ => return,
         };
         cx.board.strike(cx.now, id, struck);
+        cx.board.keep_from(cx.now, id, &rare.doubted);
         let held = cx.board.get(id);
         let is_urgent = held.is_some_and(|held| held.note.body.is_urgent());
         letter.lane = Some(if is_urgent { URGENT } else { ORDINARY });
@@ -400,6 +401,20 @@ impl super::Contact {
         self.shows.retain(|id| *id != note.id() && !note.ends.contains(id));
         self.shows.extend(stands.then(|| note.id()));
     }
+}
+
+/// Whoever is only doubted can still call for help, and end that call.
+fn is_believed(cx: &Scope, from: &DeviceId, word: &Word) -> bool {
+    let is_its = |author: &DeviceId, body: &Body| author == from && cx.trusts(author, body);
+    (cx.may_hear)(from)
+        || match word {
+            Word::Give(content, ..) => is_its(&content.author, &content.body),
+            Word::Noted(id, _) | Word::Over(id) | Word::Tally(id, _) => {
+                cx.board.get(*id).is_some_and(|it| is_its(&it.note.author, &it.note.body))
+            }
+            Word::Lore(_) | Word::Brought(_) => !(cx.is_out)(from),
+            _ => false,
+        }
 }
 
 pub(super) fn take_answer(cx: &mut Scope, id: NoteId, from: &Seat) {

@@ -23,6 +23,8 @@ pub struct People {
     since: Option<Time>,
     is_enrolled: bool,
     revoked: Vec<DeviceId>,
+    /// The members who wait to be let in.
+    doubted: Vec<DeviceId>,
     known: BTreeMap<DeviceId, Person>,
     /// Who was in touch at the last look.
     in_touch: Vec<DeviceId>,
@@ -82,6 +84,8 @@ impl People {
         for device in cx.peer.guests(status.branch_id) {
             self.known.entry(device).and_modify(|it| it.is_guest = true);
         }
+        self.doubted =
+            status.doubted.iter().filter(|it| it.is_seated).map(|it| it.device).collect();
         let mut in_touch = status.in_touch.clone();
         in_touch.sort();
         if self.looked_at.replace(cx.now).is_some_and(|at| cx.now - at > SLEEP) {
@@ -158,6 +162,7 @@ impl People {
         let subject = match self.callsign(device) {
             Some(callsign) => format!("{name} ({callsign})"),
             _ if self.revoked.contains(device) => format!("revoked {name}"),
+            _ if self.doubted.contains(device) => format!("doubted {name}"),
             _ if !self.is_enrolled => name.clone(),
             _ if self.known.get(device).is_some_and(|it| it.is_guest) => format!("guest {name}"),
             _ => format!("unchecked {name}"),

@@ -1,0 +1,54 @@
+//! Alerts from and to a member whose way in is doubted.
+
+use muster_lab::sim::Incident;
+use muster_node::{Body, Peer};
+
+use super::{alerts, count, held, texts, write};
+
+/// Persons 3 and 4 have cancelled, in a regroup, the ticket on which person 5 then joined the rest.
+fn beside_a_doubted_guest() -> Incident {
+    let mut call = Incident::by_hand(7);
+    let ticket = call.start(0, false);
+    call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).split(&["3-4", "0-2,5-6"]);
+    call.advance(4_000).command(3, Peer::regroup).unwrap();
+    call.advance(1_000).press("4").becomes_call_of("3-4", 5_000);
+    call.command(3, Peer::cancel_tickets).unwrap();
+    call.advance(2_000).join("5", &ticket).advance(2_000).heal().advance(15_000);
+    assert_eq!((call.members(3), call.asked_about(3)), (vec![0, 1, 2, 3, 4, 5], vec![5]));
+    call
+}
+
+#[test]
+fn the_alert_of_a_doubted_member_is_shown_acknowledged_and_cancelled_and_its_text_waits() {
+    let mut call = beside_a_doubted_guest();
+    write(&mut call, 5, Body::ALERT);
+    write(&mut call, 5, Body::Text("at the sluice".into()));
+    call.within(500, |call| alerts(call, 3) == 1 && count(call, 5) == (5, 5));
+    let id = held(&mut call, 3, |it| Some(it.note.id()))[0];
+    call.operate(3, |peer, now| peer.answer_note(now, id));
+    call.within(500, |call| held(call, 5, |it| Some(it.answers().len()))[0] == 1);
+    call.command(5, |peer, now, id| peer.withdraw_note(now, id, (Body::ALERT, 0))).unwrap();
+    call.within(500, |call| alerts(call, 3) == 0);
+    assert_eq!(texts(call.advance(9_000), 3), [""; 0]);
+    call.let_in(4, 5).within(9_000, |call| texts(call, 3).len() == 1);
+}
+
+#[test]
+fn those_who_doubt_its_sender_pass_an_alert_on() {
+    let mut call = beside_a_doubted_guest();
+    write(call.make("4", "kill").advance(4_000), 5, Body::ALERT);
+    call.advance(500).make("5", "kill").advance(4_000);
+    for leaver in 0..3 {
+        call.advance(1_000).command(leaver, Peer::leave).unwrap();
+    }
+    call.advance(2_000).restart("4", "intact").within(9_000, |call| alerts(call, 4) == 1);
+}
+
+#[test]
+fn an_alert_reaches_a_member_who_is_let_in_after_its_sender_has_gone() {
+    let mut call = beside_a_doubted_guest();
+    write(&mut call, 3, Body::ALERT);
+    call.advance(2_000).make("3", "kill").advance(4_000).restart("0-1", "intact").advance(9_000);
+    assert_eq!(alerts(&mut call, 5), 0);
+    call.let_in(4, 5).within(5_000, |call| alerts(call, 5) == 1);
+}
