@@ -64,6 +64,11 @@ impl Trust {
         self.cancelled.insert(ticket);
     }
 
+    /// The tickets of all those cancels.
+    pub fn cancelled(&self) -> &BTreeSet<TicketPrint> {
+        &self.cancelled
+    }
+
     /// Who is good whatever their line.
     pub fn spared(&self) -> &BTreeSet<Comer> {
         &self.spared

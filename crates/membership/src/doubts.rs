@@ -3,6 +3,8 @@
 //! The verdicts follow from a view's lines and the device's own [`Trust`], so nobody is asked anything on the way
 //! to the air. See `journal/own-tickets.md`.
 
+mod forgotten;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -41,15 +43,16 @@ impl Doubts {
         kept: &Remembered,
     ) -> Vec<(DeviceId, Memento)> {
         let reader = kept.reader(me, view);
-        let verdicts = kept.trust.read(&view.lines, &view.barred, &reader);
+        let (trust, mut news) = forgotten::spare_their_guests(view, kept, &reader);
+        let verdicts = trust.read(&view.lines, &view.barred, &reader);
         self.doubted = view.ticket_holders().filter(|it| !verdicts.is_good(it.into())).collect();
         self.left_behind.retain(|(device, ..)| {
             view.members().chain(view.barred.iter().copied()).all(|it| it != *device)
                 && !view.lines.expects(device.into())
         });
         let spared = view.members().filter(|it| verdicts.is_to_be_spared(it.into()));
-        let mut news =
-            Vec::from_iter(spared.map(|it| (it, Memento::spare(view.lines.comer((&it).into())))));
+        news.extend(spared.map(|it| (it, Memento::spare(view.lines.comer((&it).into())))));
+        news.extend(forgotten::watch(view, kept, &reader, &self.doubted, me));
         let is_new = |it: &&_| !kept.trust.has_cancelled(**it);
         let cancelled = Vec::from_iter(view.lines.cancelled().iter().filter(is_new).copied());
         if !cancelled.is_empty() || kept.is_from_an_old_home() {

@@ -38,6 +38,8 @@ pub struct Remembered {
     /// From homes of formats 7 and 8: guests whom a bar covers, each with its subject. In format 7 each has
     /// its own host instead, and this device may be among them.
     pub hosts: Vec<(DeviceId, DeviceId)>,
+    /// The tickets that it has seen open from their start, with nobody listed whom it doubts or bars.
+    pub watched: Vec<DeviceId>,
     /// The branches that this device has left, each with the last view that it had there.
     pub left: Vec<(BranchId, ViewNumber, Print)>,
 }
@@ -120,6 +122,8 @@ pub enum Memento {
     RevokedHost,
     /// So many that no longer had any effect have been taken out of the saved list.
     Omitted(usize),
+    /// Puts a ticket among the [`Remembered::watched`], or takes it off.
+    Watched(bool),
 }
 
 impl Memento {

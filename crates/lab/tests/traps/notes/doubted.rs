@@ -52,3 +52,39 @@ fn an_alert_reaches_a_member_who_is_let_in_after_its_sender_has_gone() {
     assert_eq!(alerts(&mut call, 5), 0);
     call.let_in(4, 5).within(5_000, |call| alerts(call, 5) == 1);
 }
+
+/// The `giver` hands out the call's ticket and hangs up, and a recovery forgets it. Person 6 then joins.
+fn join_by_a_forgotten_host(call: &mut Incident, giver: usize, rest: &str) {
+    let ticket = call.invite(giver);
+    call.command(giver, Peer::leave).unwrap();
+    call.advance(3_000).restart(rest, "intact").advance(9_000).join("6", &ticket).advance(5_000);
+    assert!(call.members(0).contains(&6));
+}
+
+#[test]
+fn a_good_ticket_is_not_doubted_once_the_call_has_forgotten_its_giver() {
+    for giver_is_new in [false, true] {
+        let mut call = Incident::by_hand(7);
+        let ticket = call.start(0, false);
+        call.join("1-3", &ticket).becomes_call_of("0-3", 3_000);
+        call.command(0, Peer::cancel_tickets).unwrap();
+        let ticket = call.advance(2_000).invite(1);
+        call.join("4", &ticket).becomes_call_of("0-4", 3_000).advance(1_000);
+        let (giver, rest) = if giver_is_new { (4, "0-3") } else { (3, "0-2,4") };
+        join_by_a_forgotten_host(&mut call, giver, rest);
+        for member in (0..5).filter(|it| *it != giver) {
+            assert_eq!(call.asked_about(member), [0; 0], "{member}");
+            call.press(&member.to_string()).within(1_000, |call| call.hears(6, member));
+        }
+    }
+}
+
+#[test]
+fn the_ticket_of_a_doubted_giver_is_doubted_though_the_call_has_forgotten_it() {
+    for cancels_again in [false, true] {
+        let mut call = beside_a_doubted_guest();
+        cancels_again.then(|| call.command(0, Peer::cancel_tickets).unwrap());
+        join_by_a_forgotten_host(call.advance(2_000), 5, "0-4");
+        assert_eq!(call.asked_about(3), [6]);
+    }
+}
