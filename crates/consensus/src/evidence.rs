@@ -52,7 +52,8 @@ pub enum Purpose {
     Rekey,
     /// To begin this incarnation's first stay.
     Join,
-    /// To go on with this stay from a relative, or to begin it after a hang-up.
+    /// To go on with this stay from a relative, or to begin it after a hang-up. Even if this incarnation has a
+    /// seat, in another stay.
     Bring(StayId),
 }
 
@@ -109,8 +110,11 @@ impl Request {
     /// Checks all but the signatures, which cost more.
     pub fn judge(&self, view: &View) -> Result<Admission, Objection> {
         let Claim { device, incarnation, basis, purpose, .. } = self.claim;
-        let rekey = purpose == Purpose::Rekey;
         let seat = view.seat(&device);
+        let rekey = match purpose {
+            Purpose::Bring(stay) => seat.is_some_and(|it| it.stay != stay),
+            _ => purpose == Purpose::Rekey,
+        };
         let since = seat.map(|seat| seat.since).or(view.absentee(&device).map(|gone| gone.since));
         if view.barred.contains(&device) {
             Err(Objection::Barred)

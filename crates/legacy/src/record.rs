@@ -36,7 +36,7 @@ pub struct SavedCall {
     pub members: Vec<(DeviceId, Name)>,
     /// Which of them are known to be recorders or gateways.
     pub machines: Vec<DeviceId>,
-    /// For each of the dropped, the view that gave its last seat, or 0.
+    /// For each member, the view that gave its last seat, or 0.
     pub last_seats: BTreeMap<DeviceId, u32>,
     /// The callsigns on the cards that they have shown.
     pub callsigns: BTreeMap<DeviceId, Name>,
@@ -151,6 +151,7 @@ impl<F: Format> Record<F> {
         }
         let members = view.belonging().filter(|(device, _)| !barred.contains(device));
         let members = members.map(|(device, name)| (device, name.clone())).collect();
+        let seats = view.seats.iter().map(|it| (it.device, it.since));
         let before = if view.number > 1 { view.previous } else { view.hash() };
         let Charter { branch_id, name, ask, rung, side, channel, ancestors } = view.charter;
         Some(SavedCall {
@@ -165,7 +166,7 @@ impl<F: Format> Record<F> {
             parting: (view.number, before.0.first_chunk().copied()),
             members,
             machines: self.machines.into_iter().collect(),
-            last_seats: view.absent.iter().map(|it| (it.device, it.since)).collect(),
+            last_seats: view.absent.iter().map(|it| (it.device, it.since)).chain(seats).collect(),
             callsigns: self.callsigns,
             rump: F::rump(&view.course),
             barred,

@@ -60,6 +60,7 @@ pub use muster_consensus::{
 pub use muster_consensus::{Legacy, Lines, Listing, Rump, Stay, StayId};
 pub use neighbours::Neighbours;
 pub use output::*;
+pub use own_book::OwnStay;
 use presence::Standing;
 pub use record::{ChannelBars, Memento, Place, Remembered};
 pub use stint::Stint;

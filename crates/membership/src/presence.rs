@@ -455,6 +455,13 @@ impl Presence {
         self.beat() + PATIENCE + 2 * self.round_trip
     }
 
+    /// Whether the seated life of `member` has lately been heard, and was there to stay.
+    pub fn is_present(&self, member: &DeviceId) -> bool {
+        self.seats().iter().find(|it| it.device == *member).is_some_and(|it| {
+            it.stays() && it.standing == Standing::Sure && it.unheard_for < self.patience()
+        })
+    }
+
     /// The silence of a member who has missed neither a beat nor a probe, at most.
     pub fn lately(&self) -> Duration {
         self.overdue() + PROBE_EVERY + self.round_trip()

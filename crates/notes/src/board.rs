@@ -37,8 +37,9 @@ pub(crate) use self::roll::{listed, tenure};
 use self::room::MAX_HELD;
 pub use self::saving::Page;
 use self::saving::Saving;
-use self::stays::Inquiry;
+pub use self::stays::stay_of_old_seat;
 pub(crate) use self::stays::{Doubts, Stays};
+use self::stays::{Inquiry, OldSeats};
 use self::writing::Allowance;
 pub use self::writing::{NoteError, Writer};
 use crate::note::{Body, Devices, Note, NoteId, Position};
@@ -78,6 +79,7 @@ pub struct Board {
     /// See [`Self::keep_since`].
     kept_since: Option<Time>,
     written: u32,
+    old_seats: OldSeats,
     saving: Saving,
     news: VecDeque<(CallId, News)>,
 }
@@ -216,6 +218,7 @@ impl Board {
             allowance,
             kept_since: None,
             written,
+            old_seats: OldSeats::new(),
             saving,
             news,
         }

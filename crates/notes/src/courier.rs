@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Incarnation, Time, ms};
-use muster_consensus::{Seat, Seats, Stay, View, ViewNumber};
+use muster_consensus::{Seat, Seats, Stay, StayId, View, ViewNumber};
 use muster_keys::EpochSecret;
 use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 
@@ -114,6 +114,10 @@ pub struct Scope<'a> {
     pub is_heard: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether this device has seen the hang-up of a stay.
     pub has_ended: &'a dyn Fn(Stay) -> bool,
+    /// The stay that the person is in, unless they have hung up.
+    pub stay: Option<StayId>,
+    /// Whether a member has just shown that its person is in this branch.
+    pub is_present: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether this is the person's call. In a relative we only take notes, and say that we have.
     pub gives: bool,
     /// Whether this is a relative in which we give our own alerts and answers all the same.

@@ -54,6 +54,8 @@ pub(crate) enum Word {
     Lore(Vec<Fact>),
     /// The reply: the prints of those facts, and the sum of all that the sender has.
     Learnt(Vec<NoteId>, u64),
+    /// The reply to a text for a stay that the sender has ended, though its seat still names it.
+    Declines(NoteId),
 }
 
 /// This device has saved that note, and its person has answered it or not.
@@ -91,19 +93,22 @@ pub(crate) struct Gloss {
 }
 
 /// The part of a gloss that is mostly empty, and then takes one byte.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Rare {
     pub predates_bar: bool,
     /// See [`crate::board::Marks`].
     pub doubted: Devices,
+    /// Those of [`Gloss::stays`] who were not present as the text was written.
+    pub unseen: Packed,
 }
 
 impl Rare {
-    pub const NONE: Self = Self { predates_bar: false, doubted: Devices::new() };
-
     fn of(held: &Held, view: &View, me: &DeviceId) -> Option<Box<Self>> {
         let (predates_bar, doubted) = (held.predates_bar(view, me), held.marks.doubted.clone());
-        Some(Self { predates_bar, doubted }).filter(|it| *it != Self::NONE).map(Box::new)
+        let unseen = Packed::new(view, &held.unseen());
+        Some(Self { predates_bar, doubted, unseen })
+            .filter(|it| *it != Self::default())
+            .map(Box::new)
     }
 }
 
@@ -117,7 +122,7 @@ pub(crate) enum When {
 }
 
 /// A set of devices. Those that the envelope's view seats take a bit each.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Packed(Seats, Vec<DeviceId>);
 
 /// Devices, each with a stay. Those that the envelope's view seats in that stay take a bit each.

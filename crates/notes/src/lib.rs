@@ -12,6 +12,9 @@ mod courier;
 mod envelope;
 mod note;
 
-pub use board::{Board, Cancel, Ending, Held, News, NoteError, Page, RollLine, Sighting, Writer};
+pub use board::{
+    Board, Cancel, Ending, Held, News, NoteError, Page, RollLine, Sighting, Writer,
+    stay_of_old_seat,
+};
 pub use courier::{Courier, Scope};
 pub use note::{Alert, Body, MAX_TEXT, Note, NoteId, Position};

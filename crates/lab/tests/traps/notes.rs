@@ -6,6 +6,7 @@ mod ended;
 mod lost;
 mod missing;
 mod replaced;
+mod stays;
 mod withheld;
 
 use std::cell::Cell;

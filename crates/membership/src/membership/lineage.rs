@@ -1,11 +1,15 @@
 //! The branches that this device has come through, what it brings from them, and for which it answers knocks.
 
+use std::sync::Arc;
+
 use muster_base::{BranchId, DeviceId, Time};
-use muster_consensus::{MAX_ANCESTORS, Parting, Stay};
+use muster_consensus::{MAX_ANCESTORS, Parting, Stay, StayId};
 use muster_net::{Fact, Jam, Net, Work};
 
 use super::Membership;
 use crate::message::Message;
+use crate::own_book::OwnStay;
+use crate::presence::Reach;
 use crate::ticket::ticket_gate;
 use crate::tuning::DROP_AFTER;
 use crate::{Listing, Memento, View};
@@ -96,10 +100,57 @@ impl Membership {
 
     /// Asks for a seat with the stay that the person has in their `own` branch.
     pub fn bring_stay(&mut self, own: &Self) {
-        if self.notes.stay.current() != own.notes.stay.current() {
-            self.notes.stay = own.notes.stay.carried();
+        let stay = own.stay_to_carry();
+        self.notes.stay.confirm();
+        if self.notes.stay.current() != stay.current() {
+            self.notes.stay = stay;
             self.save_notes();
         }
+    }
+
+    pub(super) fn stay_to_carry(&self) -> OwnStay {
+        self.notes.stay.carried(self.me.1, !self.intent.wants_in())
+    }
+
+    /// Notes that this branch has ended with the person still on its lists.
+    pub fn confirm_stay(&mut self) {
+        self.notes.stay.confirm();
+    }
+
+    /// Takes our disk's word for our stay, once no majority can have recorded a hang-up that it has lost.
+    pub(super) fn check_stay(&mut self, view: &View) {
+        let is_level = |it: &&Reach| {
+            it.heard_at.is_some() && it.device != self.me.0 && it.status.view == view.number
+        };
+        if self.notes.stay.is_recalled()
+            && view.stay_of(&self.me.0).is_some()
+            && 2 * self.presence.seats().iter().filter(is_level).count() >= view.seats.len()
+        {
+            self.confirm_stay();
+        }
+    }
+
+    /// The stay that the person is in, unless they have hung up.
+    pub fn own_stay(&self) -> Option<StayId> {
+        self.is_off_hook().then(|| self.notes.stay.current())
+    }
+
+    /// That stay, if our seat names another.
+    pub(super) fn unlisted_stay(&self) -> Option<StayId> {
+        let seat = self.view()?.seat_of(self.me).filter(|_| !self.retired)?;
+        self.own_stay().filter(|it| *it != seat.stay)
+    }
+
+    /// Whether our seat is to be replaced, which takes another leader.
+    pub(super) fn makes_way(&self) -> bool {
+        let leads = |view: &Arc<View>| view.leader == self.me.0 && view.seats.len() > 1;
+        self.agenda.would_replace(self.me)
+            || self.unlisted_stay().is_some() && self.view().is_some_and(leads) && self.has_quorum()
+    }
+
+    /// Whether `member` has just shown that its person is in this branch, in the stay of its seat.
+    pub fn is_present(&self, now: Time, member: &DeviceId) -> bool {
+        !self.has_slept(now) && self.presence.is_present(member)
     }
 
     /// Takes over the book of a branch that is given up for this one. Its roll comes too, if the person `was_in` it.

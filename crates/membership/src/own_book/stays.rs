@@ -1,4 +1,13 @@
 //! Which stay this device asks for a seat with, and which ones its hang-up ends.
+//!
+//! A text is for the stays that its author's view listed. That is right only while all of this holds:
+//!
+//! 1. **The device says which stay it is in,** and it is in one. A view that seats it in another is asked to
+//!    mend that, and until then nothing that is meant for that other stay is taken.
+//! 2. **No stay goes on after a hang-up,** whether that was recorded or taken back.
+//! 3. **A disk alone proves no stay,** since it may be from before a hang-up. The branch that saved it must seat
+//!    it again, or half of that branch must have no later view. Or else a relative gets a new stay.
+//! 4. **Nothing else ends one:** no drop, move or restart.
 
 use muster_base::Incarnation;
 use muster_consensus::{Act, Purpose, StayId};
@@ -15,6 +24,9 @@ pub struct OwnStay {
     /// The last with which a view has listed us, and the one before that.
     listed: Option<StayId>,
     former: Option<StayId>,
+    /// Only our disk speaks for it.
+    #[serde(skip)]
+    is_recalled: bool,
 }
 
 impl OwnStay {
@@ -23,9 +35,24 @@ impl OwnStay {
         Self { wanted: Some(StayId::first_of(life)), ..Self::default() }
     }
 
-    /// That of somebody who is listed with `stay`.
-    pub fn listed(stay: StayId) -> Self {
-        Self { listed: Some(stay), ..Self::default() }
+    /// That of somebody who goes on in `own`, though others list them with the stay that is `listed`.
+    pub fn listed(listed: StayId, own: StayId) -> Self {
+        Self { wanted: Some(own), listed: Some(listed), ..Self::default() }
+    }
+
+    /// The same, as it is read from the disk.
+    pub fn recalled(self) -> Self {
+        Self { is_recalled: true, ..self }
+    }
+
+    /// Whether nothing but the disk has spoken for it.
+    pub fn is_recalled(&self) -> bool {
+        self.is_recalled
+    }
+
+    /// The branch that saved it has recorded no hang-up since.
+    pub fn confirm(&mut self) {
+        self.is_recalled = false;
     }
 
     /// What a request says in this `life`, unless that only lacks the key.
@@ -37,28 +64,49 @@ impl OwnStay {
         }
     }
 
-    /// What we are seated with in a successor, or ask with in another relative.
+    /// The stay that we are in.
     pub fn current(&self) -> StayId {
         self.wanted.or(self.listed).unwrap_or_default()
     }
 
-    /// The same, for a relative.
-    pub fn carried(&self) -> Self {
-        Self { wanted: Some(self.current()), ..*self }
+    /// What a relative gets, from a branch in which we are in this `life`, and perhaps `have_hung_up`.
+    pub fn carried(&self, life: Incarnation, have_hung_up: bool) -> Self {
+        let mut carried = Self { wanted: Some(self.current()), ..*self };
+        (self.is_recalled || have_hung_up).then(|| carried.renew(life));
+        carried
     }
 
     /// The person asks again after a hang-up. That may have been recorded anywhere, so its stay is over.
     pub fn renew(&mut self, life: Incarnation) {
         self.wanted = Some(StayId::of(&(life, self.current())));
+        self.confirm();
     }
 
-    /// Follows what a view says of us.
-    pub fn handle_view(&mut self, view: &View, me: Holder) {
-        let listed = view.stay_of(&me.0).or(self.listed);
-        if listed != self.listed {
+    /// Follows what a view says of us. True if that has changed anything that is saved.
+    pub fn handle_view(&mut self, view: &View, me: Holder) -> bool {
+        let left = view.absentee(&me.0).filter(|it| it.is_person && view.stay_of(&me.0).is_none());
+        let seated = view.seat_of(me).map(|seat| seat.stay);
+        self.follow(me.1, view.stay_of(&me.0), left.map(|it| it.stay), seated)
+    }
+
+    /// The same, given the stays in which a view has us `listed`, as having `left`, and `seated` in this `life`.
+    pub fn follow(
+        &mut self,
+        life: Incarnation,
+        listed: Option<StayId>,
+        left: Option<StayId>,
+        seated: Option<StayId>,
+    ) -> bool {
+        let before = (self.wanted, self.listed);
+        if listed.is_some() && listed != self.listed {
             self.former = std::mem::replace(&mut self.listed, listed);
         }
-        self.wanted.take_if(|it| view.seat_of(me).is_some_and(|seat| seat.stay == *it));
+        // An old disk has brought it here from a relative.
+        (left.is_some() && left == self.wanted).then(|| self.renew(life));
+        self.wanted.take_if(|it| Some(*it) == seated);
+        seated.is_some().then(|| self.confirm());
+        debug_assert!(seated.is_none_or(|it| (it == self.current()) == self.wanted.is_none()));
+        before != (self.wanted, self.listed)
     }
 
     /// The hang-up that gives up `seat`.

@@ -33,6 +33,9 @@ impl Peer {
                 board.write(now, it, body)
             },
         )?;
+        if let Some(branch) = self.calls.branch(branch_id) {
+            self.board.note_presence(note.id(), |it| branch.membership.is_present(now, it));
+        }
         if let Some(call) = self.shown(branch_id).ok().filter(|_| is_position) {
             call.courier.show_position(now, note.clone());
         }
@@ -136,6 +139,8 @@ impl Peer {
                     awaits_let_in: &|device| call.membership.awaits_let_in(device),
                     is_heard: &|device| line.heard_in(device).is_some(),
                     has_ended: &|stay| call.membership.has_ended(stay),
+                    stay: call.membership.own_stay(),
+                    is_present: &|device| call.membership.is_present(now, device),
                     gives,
                     repeats: line.is_open() || line.awaits_only_bars(),
                     scouts: line.awaits_only_bars(),

@@ -9,8 +9,10 @@ use std::sync::Arc;
 
 use muster_legacy::SavedCall;
 use muster_membership::{
-    Charter, Estate, Legacy, Lines, Listing, MAX_MEMBERS, Parting, Rump, Stay, StayId, Voucher,
+    Charter, Estate, Legacy, Lines, Listing, MAX_MEMBERS, OwnStay, Parting, Rump, Stay, StayId,
+    Voucher,
 };
+use muster_notes::stay_of_old_seat;
 
 use super::archive::CHAIN;
 use super::{Disk, RECORD, Store, disk, file_name};
@@ -32,7 +34,12 @@ impl<D: Disk> Store<D> {
         for relatives in families.into_values() {
             let notes = self.peek_notes(DeviceId([0; 32]));
             let old = Vec::from_iter(relatives.iter().map(|saved| saved.branch_id));
-            match peer.carry_over(now, estate(relatives, &notes)) {
+            for saved in &relatives {
+                for (member, since) in saved.last_seats.iter().filter(|it| *it.1 > 0) {
+                    peer.board_mut().note_old_seat(saved.branch_id, *member, ViewNumber(*since));
+                }
+            }
+            match peer.carry_over(now, estate(peer.device(), relatives, &notes)) {
                 Some(successor) => _ = self.superseded.insert(successor, old),
                 None => old.into_iter().for_each(|old| _ = self.forget(old)),
             }
@@ -54,7 +61,7 @@ impl<D: Disk> Store<D> {
 
 /// What one family of calls leaves. A peer that stopped in the middle of a move has several, and goes
 /// on from the one that it was moving to.
-fn estate(mut relatives: Vec<SavedCall>, notes: &Board) -> Estate {
+fn estate(me: DeviceId, mut relatives: Vec<SavedCall>, notes: &Board) -> Estate {
     let ancestors = relatives.iter().flat_map(|saved| &saved.ancestors);
     let followed = Vec::from_iter(ancestors.map(|(branch_id, _)| *branch_id));
     relatives.sort_by_key(|it| {
@@ -79,7 +86,7 @@ fn estate(mut relatives: Vec<SavedCall>, notes: &Board) -> Estate {
     let ancestors =
         saved.ancestors.into_iter().map(|(branch_id, at)| (branch_id, today(at))).collect();
     let charter = Charter { branch_id, name, ask, rung: false, channel, ancestors };
-    // All homes give a member the same stay, so a later hang-up ends it in each of their successors.
+    // All homes list a member in the same stay, so a later hang-up ends it in each of their successors.
     let listing = |(device, name)| {
         let was_machine =
             |since: &u32| notes.was_machine_before_stays(branch_id, device, ViewNumber(*since));
@@ -105,7 +112,10 @@ fn estate(mut relatives: Vec<SavedCall>, notes: &Board) -> Estate {
     let vouchers =
         saved.vouchers.into_iter().map(|(ticket, signature)| Voucher { ticket, signature });
     let (vouchers, callsigns) = (vouchers.collect(), saved.callsigns);
-    Estate { legacy, addresses, callsigns, vouchers, awaits_press, stay: None }
+    // A text that waits for us knows that stay only if we have had one seat ever since it was written.
+    let since = ViewNumber(saved.last_seats.get(&me).copied().unwrap_or_default());
+    let stay = Some(OwnStay::listed(StayId::default(), stay_of_old_seat(branch_id, since)));
+    Estate { legacy, addresses, callsigns, vouchers, awaits_press, stay }
 }
 
 #[cfg(test)]

@@ -162,8 +162,13 @@ impl Board {
         for held in self.held.values_mut() {
             held.saved = saved;
             self.unsaved.add(held.note.id());
-            if held.marks.memory.written_in.take().is_some() && held.got().is_empty() {
-                held.doubt_all();
+            if let Some(view) =
+                held.marks.memory.written_in.take().filter(|_| held.got().is_empty())
+            {
+                held.doubt_by_seats(view, &self.old_seats);
+                // The old seats are not known a second time.
+                self.saving.changed.insert(held.note.id());
+                self.saving.due_at = Some(now);
             }
         }
         self.changes.add_all();

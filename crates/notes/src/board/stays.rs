@@ -1,11 +1,14 @@
-//! A text names the readers of its author's newest view, and that may have been out of date. So until a
-//! majority has answered, it is only for the stays that those readers had there. Whoever has since begun
-//! another may have hung up before it was written, so its author names them, and can send it again.
+//! A text names the readers of its author's newest view. That may have been out of date, and a view with no
+//! majority records no hang-up at all. So it is only for the stays that those readers had there. Whoever has
+//! since begun another may have hung up before it was written, so its author names them, and can send it again.
+//!
+//! Only a reader who was present as it was written keeps its claim through a hang-up, once a majority has
+//! answered. One that is not recorded takes longer than a member passes for present.
 
 use std::collections::BTreeMap;
 
 use muster_base::{BranchId, DeviceId, Time};
-use muster_consensus::{Stay, StayId, View};
+use muster_consensus::{Stay, StayId, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Held};
@@ -13,6 +16,9 @@ use crate::note::{Devices, NoteId};
 
 /// The stay of each device. `None` if nothing says which it was.
 pub(crate) type Stays = BTreeMap<DeviceId, Option<StayId>>;
+
+/// For each device that a release without stays listed in a branch: the view that gave its last seat.
+pub(super) type OldSeats = BTreeMap<(BranchId, DeviceId), ViewNumber>;
 
 /// What is not known of who had a seat when a text was written.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -31,6 +37,8 @@ pub(crate) struct Inquiry {
     /// Those who are asked how long they have had their seats.
     pub asked: Devices,
     pub answered: Devices,
+    /// The readers who were present as it was written. A holder has that from its giver.
+    pub present: Devices,
 }
 
 impl Doubts {
@@ -45,38 +53,72 @@ impl Doubts {
 }
 
 impl Board {
-    /// Takes the readers off our text who have hung up, or may have. Its count goes on naming them.
+    /// Takes the last seat of a member of a call that is being upgraded. It must come before [`Self::restore`].
+    pub fn note_old_seat(&mut self, branch_id: BranchId, member: DeviceId, since: ViewNumber) {
+        self.old_seats.insert((branch_id, member), since);
+    }
+
+    /// Notes which readers of the text that we have just written are present.
+    pub fn note_presence(&mut self, id: NoteId, is_present: impl Fn(&DeviceId) -> bool) {
+        if let Some(held) = self.get_mut(id) {
+            held.inquiry.present =
+                held.marks.doubts.stays.keys().copied().filter(is_present).collect();
+        }
+    }
+
+    /// Takes the readers off our text whose stays have ended. Its count goes on naming them.
+    ///
+    /// Stays have no order, and a relative may list an earlier one. So only the branch that it was written
+    /// in, a hang-up, or the reader itself can show that.
     pub(crate) fn strike_leavers(
         &mut self,
         now: Time,
         id: NoteId,
         view: &View,
         has_ended: &dyn Fn(Stay) -> bool,
+        is_present: &dyn Fn(&DeviceId) -> bool,
     ) {
         let Some(held) = self.get(id) else { return };
         let has_left = |&(&device, &stay): &(&DeviceId, &Option<StayId>)| {
-            let has_ended = |id| has_ended(Stay { device, id });
-            let (present, gone) = (view.stay_of(&device), view.absentee(&device).map(|it| it.stay));
-            // A relative may know only of the stay before the text's.
-            let is_behind =
-                present.or(gone).is_some_and(has_ended) && stay.is_some_and(|it| !has_ended(it));
-            !is_behind && present.map_or(gone.is_some(), |it| Some(it) != stay)
+            let (listed, gone) = (view.stay_of(&device), view.absentee(&device).map(|it| it.stay));
+            let Some(id) = stay else { return listed.or(gone).is_some() };
+            let is_home = held.inquiry.written_in == Some(view.branch_id());
+            has_ended(Stay { device, id })
+                || match listed {
+                    Some(listed) => listed != id && (is_home || is_present(&device)),
+                    None => gone.is_some_and(|gone| gone == id || is_home),
+                }
         };
         let owed = held.marks.doubts.stays.iter().filter(|it| held.owed().contains(it.0));
         let left = Devices::from_iter(owed.filter(has_left).map(|it| *it.0));
-        if !left.is_empty() {
-            self.strike(now, id, &left);
-            self.count_in(now, id, view, &left);
+        self.name_as_lacking(now, id, view, &left);
+    }
+
+    /// Takes these readers off a text. The count of our own names them.
+    pub(crate) fn name_as_lacking(
+        &mut self,
+        now: Time,
+        id: NoteId,
+        view: &View,
+        readers: &Devices,
+    ) {
+        if !readers.is_empty() {
+            self.strike(now, id, readers);
+            if self.get(id).is_some_and(|it| it.note.author == self.me) {
+                self.count_in(now, id, view, readers);
+            }
         }
     }
 
     /// A majority of `view` had no later one after our text was written. So those whom it seats in the
-    /// same stays had not hung up by then.
+    /// same stays had no hang-up recorded here by then, and those who were present had made no other.
     pub(crate) fn settle(&mut self, now: Time, id: NoteId, view: &View) {
+        let is_home = |it: &&Held| it.inquiry.written_in == Some(view.branch_id());
+        let sure = self.get(id).filter(is_home).map(|it| &it.inquiry.present & it.owed());
+        let sure = sure.unwrap_or_default();
         self.mark(now, id, |marks| {
             marks.doubts.is_open = false;
-            let owed = &marks.owed;
-            marks.doubts.stays.retain(|it, stay| !(owed.contains(it) && seats(view, it, *stay)));
+            marks.doubts.stays.retain(|it, stay| !(sure.contains(it) && seats(view, it, *stay)));
         });
     }
 
@@ -98,10 +140,31 @@ impl Held {
         }
     }
 
+    /// A text of release 0.6 or 0.7 names only the view that it was written in. A reader whose seat was older
+    /// than that, and lasted until the upgrade, had not hung up.
+    pub(super) fn doubt_by_seats(&mut self, written_in: (BranchId, ViewNumber), seats: &OldSeats) {
+        self.doubt_all();
+        for (reader, stay) in &mut self.marks.doubts.stays {
+            let since = seats.get(&(written_in.0, *reader)).filter(|it| **it <= written_in.1);
+            *stay = since.map(|since| stay_of_old_seat(written_in.0, *since));
+        }
+    }
+
+    /// The readers who get it only in their stays, and were not present as it was written.
+    pub(crate) fn unseen(&self) -> Devices {
+        let doubted = self.marks.doubts.stays.keys();
+        doubted.filter(|it| !self.inquiry.present.contains(it)).copied().collect()
+    }
+
     /// Whether it is meant for the stay that `device` has in `view`.
     pub(crate) fn may_go_to(&self, view: &View, device: &DeviceId) -> bool {
         self.marks.doubts.stays.get(device).is_none_or(|stay| seats(view, device, *stay))
     }
+}
+
+/// The stay in which an upgrade leaves a device, whose last seat in `branch_id` dated from view `since`.
+pub fn stay_of_old_seat(branch_id: BranchId, since: ViewNumber) -> StayId {
+    StayId::of(&(branch_id, since))
 }
 
 fn seats(view: &View, device: &DeviceId, stay: Option<StayId>) -> bool {

@@ -36,7 +36,7 @@ impl Courier {
         let own = own.filter(|it| current.or(it.inquiry.written_in) == Some(view.branch_id()));
         let own = Vec::from_iter(own.map(|it| it.note.id()));
         for &id in &own {
-            cx.board.strike_leavers(cx.now, id, view, cx.has_ended);
+            cx.board.strike_leavers(cx.now, id, view, cx.has_ended, cx.is_present);
             self.find_newcomers(cx, id, view, members);
             if cx.board.get(id).is_some_and(|it| self.is_answered(it, view)) {
                 cx.board.settle(cx.now, id, view);
@@ -66,7 +66,11 @@ impl Courier {
     /// The reply to a question about a text that was this old.
     pub(super) fn tell_how_long(&self, cx: &Scope, id: NoteId, age: Duration) -> Option<Word> {
         let has_it = cx.board.has_had(id);
-        self.seated.map(|(_, since)| Word::Seated { id, age, time: cx.now - since, has_it })
+        // A seat outlasts a hang-up that is not recorded.
+        let seat = self.newest.as_ref().and_then(|it| it.seat_of(self.me));
+        let has_stayed = seat.is_some_and(|it| Some(it.stay) == cx.stay);
+        let time = |since| if has_stayed { cx.now - since } else { Duration::ZERO };
+        self.seated.map(|(_, since)| Word::Seated { id, age, time: time(since), has_it })
     }
 
     /// That member had held its seat for this `time`, when it learnt that our text was this old.

@@ -9,7 +9,7 @@ use muster_net::Delivery;
 use super::pace::{ORDINARY, Pace, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
 use crate::board::{Doubts, Marks, tenure};
-use crate::envelope::{Envelope, Gloss, Rare, Word};
+use crate::envelope::{Envelope, Gloss, Word};
 use crate::note::{Content, Devices};
 use crate::{Body, Held, Note, NoteId};
 
@@ -138,6 +138,7 @@ impl Courier {
             | Word::Over(id)
             | Word::Wants(id)
             | Word::Gone(id)
+            | Word::Declines(id)
             | Word::Offers(id) => id,
         };
         let held = cx.board.get(id).filter(|held| held.note.call_id == call_id);
@@ -237,6 +238,13 @@ impl Courier {
                     .receipts
                     .insert(id, held.is_some_and(Held::is_saved) && author == Some(from.device))
             }
+            // Our person may have sent it again since.
+            Word::Declines(_)
+                if held.is_some_and(|it| it.marks.doubts.stays.contains_key(&from.device)) =>
+            {
+                self.contact(from).wants.remove(&id);
+                cx.board.name_as_lacking(now, id, letter.view, &[from.device].into());
+            }
             Word::Gone(_) if !cx.board.has_had(id) => self.waived.add(id),
             _ => {}
         }
@@ -253,7 +261,7 @@ impl Courier {
         if !gloss.cancels.is_empty() {
             self.take_lore(cx, from, &gloss.cancels);
         }
-        let rare = gloss.rare.as_deref().unwrap_or(const { &Rare::NONE });
+        let rare = gloss.rare.clone().unwrap_or_default();
         let is_first_hand = author == from.device;
         let is_shut_out = author != me && !cx.trusts(&author, &content.body);
         let is_for_us = is_first_hand
@@ -275,6 +283,11 @@ impl Courier {
             Some(Err(id)) if !letter.is_overheard => id,
             Some(Ok(note)) if is_welcome => {
                 let age = gloss.age.filter(|_| !letter.is_old);
+                let (mut stays, unseen) =
+                    (gloss.stays.unpack(letter.view), rare.unseen.unpack(letter.view));
+                if stays.remove(&me).is_some_and(|it| it != cx.stay) && unseen.contains(&me) {
+                    return letter.replies.push(Word::Declines(note.id()));
+                }
                 if let Some(earlier) =
                     note.after(&me).filter(|id| !cx.board.has_had(*id) && !self.waived.has(*id))
                 {
@@ -289,8 +302,7 @@ impl Courier {
                 if let Some(held) = cx.board.get_mut(id) {
                     held.vouched_in = vouched_in;
                     held.age_at_coming = age;
-                    let mut stays = gloss.stays.unpack(letter.view);
-                    stays.remove(&me);
+                    held.inquiry.present = &stays.keys().copied().collect() - &unseen;
                     for reader in gloss.struck.iter().filter(|_| is_own_text) {
                         stays.entry(*reader).or_insert(None);
                     }

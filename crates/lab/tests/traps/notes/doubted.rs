@@ -11,7 +11,8 @@ fn beside_a_doubted_guest() -> Incident {
     let ticket = call.start(0, false);
     call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).split(&["3-4", "0-2,5-6"]);
     call.advance(4_000).command(3, Peer::regroup).unwrap();
-    call.advance(1_000).press("4").becomes_call_of("3-4", 5_000);
+    call.advance(1_000).command(4, Peer::regroup).unwrap();
+    call.becomes_call_of("3-4", 5_000);
     call.command(3, Peer::cancel_tickets).unwrap();
     call.advance(2_000).join("5", &ticket).advance(2_000).heal().advance(15_000);
     assert_eq!((call.members(3), call.asked_about(3)), (vec![0, 1, 2, 3, 4, 5], vec![5]));

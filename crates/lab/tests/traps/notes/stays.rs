@@ -1,0 +1,94 @@
+//! A text is for the stays that its author's view listed, whatever the views can record.
+
+use muster_lab::sim::Incident;
+
+use super::{held, texts};
+
+/// Whether the count of the `author`'s first text names `reader` as one to whom it is not on its way.
+fn is_named(call: &mut Incident, author: usize, reader: usize) -> bool {
+    let device = call.device(reader);
+    held(call, author, |it| Some(it.absent().any(|it| *it.0 == device)))[0]
+}
+
+/// Person 0's text must miss `leaver`, until it is sent again.
+fn is_only_offered(mut call: Incident, leaver: usize) {
+    assert_eq!(texts(call.advance(12_000), leaver), [""; 0]);
+    assert!(is_named(&mut call, 0, leaver));
+    call.make("0", "resend").within(2_000, |call| texts(call, leaver).len() == 1);
+}
+
+#[test]
+fn a_frozen_views_majority_proves_nothing_of_a_hang_up_that_it_could_not_record() {
+    for writes_after_the_heal in [false, true] {
+        let mut call = Incident::with_members(6);
+        call.split(&["0-2", "3-5"]).advance(3_000).make("5", "leave").advance(4_000);
+        call.make("5", "kill");
+        writes_after_the_heal.then(|| call.heal().advance(700));
+        call.make("0", "text").advance(1_000).heal().becomes_call_of("0-4", 9_000);
+        call.advance(3_000).restart("5", "intact").make("5", "join").becomes_call_of("0-5", 9_000);
+        is_only_offered(call, 5);
+    }
+}
+
+#[test]
+fn nor_of_one_that_a_regroup_has_recorded() {
+    let mut call = Incident::with_members(5);
+    call.split(&["0-1", "2-3", "4"]).advance(4_000).make("2", "regroup");
+    call.becomes_call_of("2-3", 5_000).make("3", "leave").advance(5_000).make("0", "text");
+    call.advance(2_000).heal().becomes_call_of("0-2,4", 20_000).advance(8_000).make("3", "join");
+    is_only_offered(call, 3);
+}
+
+#[test]
+fn whoever_takes_a_hang_up_back_gets_only_the_texts_from_after_that() {
+    for author_is_beside in [false, true] {
+        let mut call = Incident::with_members(4);
+        call.split(&if author_is_beside { ["0,3", "1-2"] } else { ["0-1", "2-3"] }).advance(3_000);
+        call.make("3", "leave").advance(5_000).make("0", "text").advance(2_000).make("3", "join");
+        call.advance(6_000).make("0", "text").advance(3_000);
+        assert_eq!(texts(&mut call, 3).len(), usize::from(author_is_beside));
+        call.heal().becomes_call_of("0-3", 9_000).advance(9_000);
+        let first = texts(&mut call, 0).remove(0);
+        assert!(!texts(&mut call, 3).contains(&first) && is_named(&mut call, 0, 3));
+    }
+}
+
+#[test]
+fn a_hang_up_that_was_taken_back_costs_no_later_text() {
+    for restarts in [false, true] {
+        let mut call = Incident::with_members(4);
+        call.split(&["0-1", "2-3"])
+            .advance(3_000)
+            .make("3", "leave")
+            .advance(700)
+            .make("3", "join");
+        call.advance(6_000).heal().advance(5_000).split(&["0", "1-3"]).advance(4_000);
+        call.make("0", "text").advance(2_000);
+        restarts.then(|| call.restart("3", "intact"));
+        call.advance(3_000).heal().within(9_000, |call| texts(call, 3).len() == 1);
+        call.finish();
+    }
+}
+
+/// The original lists person 6 as dropped, in the stay that it had ended unrecorded.
+#[test]
+fn a_relative_that_lists_a_reader_in_another_stay_does_not_take_it_off_a_text() {
+    let mut call = Incident::with_members(7);
+    call.split(&["0-3", "4-6"]).advance(4_000).make("6", "leave").advance(4_000).make("6", "kill");
+    call.make("4", "regroup").becomes_call_of("4-5", 5_000).restart("6", "intact");
+    let ticket = call.invite(4);
+    call.join("6", &ticket).advance(20_000);
+    assert_eq!(call.members(4), [4, 5, 6]);
+    call.split(&["0-3", "4", "5-6"]).advance(4_000).make("4", "text").advance(2_000);
+    call.split(&["0-4", "5-6"]).advance(4_000).make("4", "regroup").becomes_call_of("0-4", 9_000);
+    call.advance(3_000).heal().within(20_000, |call| texts(call, 6).len() == 1);
+}
+
+#[test]
+fn a_restart_and_a_regroup_cost_no_text_if_half_of_the_list_have_no_later_view() {
+    let mut call = Incident::with_members(5);
+    call.make("2-4", "kill").advance(4_000).make("0", "text").restart("2-3", "intact");
+    call.advance(5_000).make("0", "regroup").becomes_call_of("0-3", 9_000);
+    call.within(9_000, |call| [2, 3].map(|it| texts(call, it).len()) == [1; 2]);
+    call.finish();
+}
