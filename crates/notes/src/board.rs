@@ -192,6 +192,8 @@ pub enum News {
     Offered(NoteId, Vec<DeviceId>),
     /// Only for the lab: it was sealed under this view, so that these could open it.
     Sealed(NoteId, ViewNumber, Digest, Vec<DeviceId>),
+    /// Only for the lab: it was sealed for this device, which is in another call of the channel.
+    Handed(NoteId, DeviceId),
 }
 
 impl Board {

@@ -5,12 +5,14 @@
 //! other. An alert is for whoever comes, but only its author gives a text to anybody else.
 //! A device keeps the notes of all its calls on one
 //! [`Board`], which outlives restarts and moves. Each incarnation has a [`Courier`], which has the
-//! views' keys and settles what the board owes. While nothing is owed, nothing is sent.
+//! views' keys and settles what the board owes. While nothing is owed, nothing is sent. A [`Porter`] takes
+//! alerts to the other calls of a channel.
 
 mod board;
 mod courier;
 mod envelope;
 mod note;
+mod porter;
 
 pub use board::{
     Board, Cancel, Ending, Held, News, NoteError, Page, RollLine, Sighting, Writer,
@@ -18,3 +20,4 @@ pub use board::{
 };
 pub use courier::{Courier, Scope};
 pub use note::{Alert, Body, MAX_TEXT, Note, NoteId, Position};
+pub use porter::{Gate, Porter};

@@ -42,6 +42,8 @@ pub(crate) enum Memo {
     Outlasted(Vec<NoteId>),
     /// From now on the peer's count of its text names these, to whom that is not on its way.
     Offered(Vec<DeviceId>),
+    /// The peer sealed it for this device, outside any view.
+    Handed(DeviceId),
 }
 
 /// What a note says, and who says so.
@@ -69,6 +71,7 @@ impl Memo {
             NoteNews::Over(note) => (note.id(), Self::Over),
             NoteNews::Saved(id, saved) => saved.then_some((*id, Self::Saved))?,
             NoteNews::Counted(id, got, of) => (*id, Self::Counted(*got, *of)),
+            NoteNews::Handed(id, to) => (*id, Self::Handed(*to)),
             NoteNews::Sealed(id, number, hash, to) => {
                 (*id, Self::Sealed(ViewId { number: number.0, hash: *hash }, to.clone()))
             }

@@ -5,6 +5,7 @@ found! {
         may_show("Thin links have gaps", [Gap], 0.0..=1.5) up to 800,
         may_show("Thin links have gaps", [Gap], 7.0..=17.0) up to 1500;
     closed_for_good;
+    two_stays;
     no_chain_in_a_frozen_call;
     no_chain_on_a_channel_1;
     no_chain_on_a_channel_2;

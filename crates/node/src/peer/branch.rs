@@ -13,7 +13,7 @@ use muster_membership::{
     Ending, Event, KeyEvent, Lead, Membership, Output, Trace, View, ViewNumber, Who,
 };
 use muster_net::LinkEvent;
-use muster_notes::Courier;
+use muster_notes::{Courier, Porter};
 
 pub(super) use self::line::Line;
 use super::audience::{Audience, Stale};
@@ -30,6 +30,7 @@ pub(super) struct Branch {
     pub membership: Membership,
     pub media: Media,
     pub courier: Courier,
+    pub porter: Porter,
     pub role: Role,
     /// When it will be, if the person has left it.
     pub given_up_at: Option<Time>,
@@ -110,6 +111,7 @@ impl Branch {
             membership,
             media,
             courier: Courier::new((who.identity.device(), incarnation)),
+            porter: Porter::default(),
             role: Role::Tried(None),
             given_up_at: None,
             leads: VecDeque::new(),
@@ -327,9 +329,8 @@ impl Branch {
                         self.extras.push((from, it))
                     }
                     event => {
-                        let Some(event) =
-                            self.courier.handle_link(now, event, self.links.reads_backlog)
-                        else {
+                        let event = self.courier.handle_link(now, event, self.links.reads_backlog);
+                        let Some(event) = event.and_then(|it| self.porter.handle_link(it)) else {
                             continue;
                         };
                         self.membership.handle_link(now, &mut self.links, event);

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use muster_base::{BranchId, CallId, DeviceId, Incarnation, Time};
+use muster_base::{BranchId, CallId, DeviceId, Incarnation, Time, wire};
 use muster_membership::{KeyEvent, Write};
-use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
+use muster_notes::{Board, Body, Gate, Note, NoteError, NoteId, Page, Scope, Writer};
 
 use super::branch::Line;
 use super::{Action, Branch, Peer};
@@ -150,12 +150,55 @@ impl Peer {
                 has_worked = true;
             }
         }
+        has_worked |= self.carry_alerts_abroad(now);
         self.board.end_outdated(now, &self.who.identity);
         let tell = |(call_id, news): (CallId, _)| Action::Note(call_id, news);
         self.actions.extend(std::iter::from_fn(|| self.board.poll_news()).map(tell));
         if let Some(Page { entry, replaces }) = self.board.poll_page(now) {
             let write = if replaces { Write::Replace(entry) } else { Write::Append(entry) };
             self.actions.push_back(Action::SaveNotes(write));
+        }
+        has_worked
+    }
+
+    /// Lets the porter of each channel that the person is on work.
+    fn carry_alerts_abroad(&mut self, now: Time) -> bool {
+        let mut has_worked = false;
+        let is_own = |it: &Branch| it.is_shown() && it.membership.is_off_hook() && !it.is_over();
+        // A branch that is tried, left or held for its vote has the same gate.
+        let mut strays = Vec::new();
+        for other in self.calls.branches_mut().filter(|it| !is_own(it)) {
+            let call_id = other.id().call_id();
+            strays.extend(other.porter.take_events().into_iter().map(|it| (call_id, it)));
+        }
+        for call in self.calls.branches_mut().filter(|it| is_own(it)) {
+            let call_id = call.id().call_id();
+            for (_, event) in strays.extract_if(.., |it| it.0 == call_id) {
+                call.porter.handle_link(event);
+            }
+            let (membership, post) = (&call.membership, call.membership.gate_and_pass());
+            let Some((gate, pass)) = post.filter(|it| call.porter.is_due(now, &self.board, it.0))
+            else {
+                continue;
+            };
+            let gives = call.line().is_open();
+            call.porter.work(Gate {
+                now,
+                net: &mut call.links,
+                board: &mut self.board,
+                random: &mut self.random,
+                identity: &self.who.identity,
+                person: (self.who.kind != crate::Kind::Recorder).then_some(&self.who.name),
+                gate,
+                pass: wire::encode(pass),
+                admits: &|device, pass| {
+                    wire::decode(pass).is_some_and(|it| membership.honours(device, &it))
+                },
+                is_out: &|device| membership.shuts_out(device),
+                apart: if gives { membership.apart(now) } else { Vec::new() },
+                traces: self.who.probe.trace,
+            });
+            has_worked = true;
         }
         has_worked
     }

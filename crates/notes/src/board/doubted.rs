@@ -17,10 +17,13 @@ impl Board {
 }
 
 impl Held {
+    /// Whether its author has named `device` as shut out or doubted.
+    pub(crate) fn keeps_from(&self, device: &DeviceId) -> bool {
+        self.marks.more.struck.contains(device) || self.marks.doubted.contains(device)
+    }
+
     /// Whether its author's word keeps it from `device`, though an alert is for whoever comes.
     pub(crate) fn is_kept_from(&self, view: &View, device: &DeviceId) -> bool {
-        let is_named =
-            |it: &DeviceId| self.marks.more.struck.contains(it) || self.marks.doubted.contains(it);
         let has_let_in = |host: &DeviceId| {
             let mut further = view.lines.rows().iter().filter(|it| it.0 == device.into()).skip(1);
             let host = Some(host.into());
@@ -29,6 +32,6 @@ impl Held {
         let seated = view.seats.iter().map(|it| &it.device);
         let mut hosts = seated.chain(self.note.readers()).chain([&self.note.author]);
         self.marks.more.struck.contains(device)
-            || is_named(device) && !hosts.any(|it| !is_named(it) && has_let_in(it))
+            || self.keeps_from(device) && !hosts.any(|it| !self.keeps_from(it) && has_let_in(it))
     }
 }

@@ -15,6 +15,7 @@ pub fn check(post: &Post, findings: &mut Findings) {
         for it in &witness.memos {
             let (did, flaw) = match &it.memo {
                 Memo::Sealed(view, openers) => ("sent", leak(post, who, it, *view, openers)),
+                Memo::Handed(reader) => ("handed on", misdelivery(post, who, it, reader)),
                 Memo::Came(_) if !was_sent(post, who, it) => {
                     ("read", Some("which nobody had sent to it".into()))
                 }
@@ -66,6 +67,16 @@ fn leak(
     })
 }
 
+/// Only an alert goes outside a view, and to nobody who is known to be shut out.
+fn misdelivery(post: &Post, who: CastIndex, it: &Memoed, reader: &DeviceId) -> Option<String> {
+    let is_barred =
+        known_outcasts(post.case, who, it.life).get(reader).is_some_and(|at| *at < it.at);
+    match post.written.get(&it.id).is_some_and(|it| it.wording.is_text) {
+        true => Some("outside its view".into()),
+        false => is_barred.then(|| "to somebody whom it knew to be barred or revoked".into()),
+    }
+}
+
 fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
     let text = post.written.get(&it.id).filter(|it| it.wording.is_text && it.author != reader);
     // An old disk may have lost the hang-up, which is a known issue.
@@ -93,7 +104,8 @@ fn was_sent(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
     let mut earlier =
         senders.flat_map(|who| post.memos(who, it.id)).filter(|own| own.at <= it.at + CLOCK_ERROR);
     author == Some(reader)
-        || earlier.any(
-            |own| matches!(&own.memo, Memo::Sealed(_, to) if to.contains(&cast[reader].device)),
-        )
+        || earlier.any(|own| match &own.memo {
+            Memo::Sealed(_, to) => to.contains(&cast[reader].device),
+            memo => *memo == Memo::Handed(cast[reader].device),
+        })
 }

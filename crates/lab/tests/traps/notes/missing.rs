@@ -1,7 +1,7 @@
 //! Who is on a roll call, though no view lists them as dropped; and scouts.
 
 use muster_lab::sim::Incident;
-use muster_node::{Body, CallStatus, Kind, NoteId, Opening, Peer};
+use muster_node::{Body, CallStatus, Held, Kind, NoteId, Opening, Peer};
 
 /// Which of these are missing on a new roll call of the `caller`'s.
 fn missed<const N: usize>(call: &mut Incident, caller: usize, peers: [usize; N]) -> [bool; N] {
@@ -230,32 +230,51 @@ fn woken_beside_a_new_call() -> (Incident, NoteId) {
     (site, id)
 }
 
+fn stands(site: &mut Incident, person: usize, id: NoteId) -> bool {
+    site.peer(person).unwrap().board().get(id).is_some_and(Held::stands)
+}
+
+/// The `author`'s alert stands at `reader`, who is counted, and whose answer comes back. Then it is cancelled.
+fn is_answered_and_cancelled(site: &mut Incident, id: NoteId, author: usize, reader: usize) {
+    let device = site.device(reader);
+    site.operate(reader, |peer, now| peer.answer_note(now, id));
+    site.within(5_000, |site| {
+        let held = site.peer(author).unwrap().board().get(id).unwrap();
+        held.got().contains(&device) && held.answers().iter().any(|it| it.0 == device)
+    });
+    site.command(author, |peer, now, it| peer.withdraw_note(now, it, (Body::ALERT, 0))).unwrap();
+    site.within(5_000, |site| (0..3).all(|it| !stands(site, it, id)));
+    assert_eq!(site.members(0), [0, 1], "nobody has asked to move");
+}
+
 #[test]
 fn an_alert_reaches_a_sleeper_whose_channel_has_been_opened_afresh() {
     let (mut site, id) = woken_beside_a_new_call();
-    muster_known::issue("Alerts miss a channel's old call", "the alert has not come", || {
-        assert!(site.peer(2).unwrap().board().get(id).is_some(), "the alert has not come");
-    });
+    assert!(stands(&mut site, 2, id), "the alert has not come");
+    is_answered_and_cancelled(&mut site, id, 0, 2);
 }
 
 #[test]
 fn the_alert_of_such_a_sleeper_reaches_the_others() {
     let (mut site, _) = woken_beside_a_new_call();
-    let raise =
-        |peer: &mut Peer, now, branch_id| peer.write_note(now, branch_id, (Body::ALERT, 0), None);
+    let long = Body::ALERT.saying(Some(&"é".repeat(1_000)));
+    let raise = |peer: &mut Peer, now, branch_id| peer.write_note(now, branch_id, (long, 0), None);
     let id = site.command(2, raise).unwrap().id();
-    site.advance(15_000);
-    muster_known::issue("Alerts miss a channel's old call", "the alert has not come", || {
-        assert!(site.peer(0).unwrap().board().get(id).is_some(), "the alert has not come");
-    });
+    site.within(5_000, |site| stands(site, 0, id) && stands(site, 1, id));
+    is_answered_and_cancelled(&mut site, id, 2, 1);
 }
 
 #[test]
-fn an_alert_reaches_or_names_a_sleeper_whose_channel_has_been_opened_afresh() {
-    let (mut site, id) = woken_beside_a_new_call();
-    let sleeper = site.device(2);
-    let is_named =
-        site.operate(0, |peer, _| peer.board().get(id).unwrap().roll().contains_key(&sleeper));
-    let has_it = site.operate(2, |peer, _| peer.board().get(id).is_some());
-    assert!(is_named || has_it, "nobody knows that he lacks it");
+fn no_alert_passes_to_or_from_a_sleeper_who_is_revoked() {
+    let (mut site, _) = woken_beside_a_new_call();
+    let card = site.operate(2, |peer, _| peer.card().cloned()).unwrap();
+    let notices = [site.authority().revoke(card.credential())];
+    site.operate(0, |peer, _| peer.take_notices(notices));
+    let raise = |peer: &mut Peer, now, id| peer.write_note(now, id, (Body::ALERT, 1), None);
+    let ids = [1, 2].map(|it| site.advance(200).command(it, raise).unwrap().id());
+    site.advance(15_000);
+    assert_eq!(
+        [(0, 0), (2, 0), (0, 1)].map(|(it, at)| stands(&mut site, it, ids[at])),
+        [true, false, false]
+    );
 }

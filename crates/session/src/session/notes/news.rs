@@ -54,7 +54,10 @@ impl Session {
             NoteNews::Over(note) => (note, Change::Over),
             NoteNews::Saved(..) => return self.next_review = Some(cx.now),
             NoteNews::Counted(id, ..) => return self.handle_count(cx, branch_id, *id),
-            NoteNews::Listed(..) | NoteNews::Offered(..) | NoteNews::Sealed(..) => return,
+            NoteNews::Listed(..)
+            | NoteNews::Offered(..)
+            | NoteNews::Sealed(..)
+            | NoteNews::Handed(..) => return,
         };
         let Some(mut report) = self.report_of(branch_id, note, change) else { return };
         let shown = cx.peer.board().get(note.id()).filter(|it| it.was_shown_by(&self.device));
