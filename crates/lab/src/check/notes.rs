@@ -12,14 +12,15 @@ use muster_node::{BranchId, NoteId};
 use super::chain::{Commit, SeatFacts};
 use super::findings::Findings;
 use super::spans::Spans;
-use super::witness::{CastIndex, Memoed, Witness};
+use super::witness::{CLOCK_ERROR, CastIndex, Memoed, Noted, Witness};
+use super::world::Period;
 use super::{Case, MS, Micros, NEVER};
 use crate::record::Deed;
 use crate::record::entry::Note;
 use crate::record::memo::{Memo, Wording};
 
-/// No majority is ignorant of a view for so long after its commit, and still answers a text.
-const SPREADING: Micros = 3_000 * MS;
+/// Nobody passes for present so long after a hang-up, whether that is recorded or not.
+const UNNOTICED: Micros = 3_000 * MS;
 
 /// All that the people of one call wrote.
 struct Post<'a> {
@@ -41,12 +42,13 @@ struct Written {
     /// If that view was out of date: those who really had a seat, and the readers who had really hung up.
     seated: BTreeSet<CastIndex>,
     left: BTreeSet<CastIndex>,
-    /// Those of the latter who had hung up long before, and when it was first sent again while each was seated.
-    long_gone: BTreeMap<CastIndex, Micros>,
+    /// All who had hung up, and when it was first sent again while each was seated.
+    gone: BTreeMap<CastIndex, Micros>,
     /// The readers whose stays in that view end, and when.
     outstayed: BTreeMap<CastIndex, Micros>,
-    /// Whether a majority of that view was counted while it was still the author's newest, and before it hung up.
-    is_sure: bool,
+    /// The readers who were beside the author, if a majority of that view was counted while it was still the
+    /// author's newest, and before it hung up.
+    sure: BTreeSet<CastIndex>,
     /// Who was seated when it was sent again, and when.
     resent: Vec<(CastIndex, Micros)>,
 }
@@ -69,12 +71,13 @@ impl<'a> Post<'a> {
                         let (readers, added) =
                             (post.others(author, it, branch_id), BTreeMap::new());
                         let (seated, left) = post.unbeknown(author, it, branch_id);
-                        let long_gone = left.iter().filter(|who| post.is_long_gone(**who, it.at));
-                        let long_gone = long_gone.map(|it| (*it, NEVER)).collect();
-                        let (outstayed, is_sure) = (
-                            post.outstayed(author, it, branch_id),
-                            post.is_sure(author, it, branch_id),
-                        );
+                        let is_gone = |who: &_| post.had_hung_up(*who, it.at, left.contains(who));
+                        let gone = (0..case.cast.len()).filter(is_gone).map(|it| (it, NEVER));
+                        let (gone, outstayed) =
+                            (gone.collect(), post.outstayed(author, it, branch_id));
+                        let is_sure = post.is_sure(author, it, branch_id);
+                        let is_sure = |who: &_| is_sure && post.was_beside(author, *who, it.at);
+                        let sure = readers.iter().copied().filter(is_sure).collect();
                         let written = Written {
                             author,
                             at: it.at,
@@ -84,9 +87,9 @@ impl<'a> Post<'a> {
                             added,
                             seated,
                             left,
-                            long_gone,
+                            gone,
                             outstayed,
-                            is_sure,
+                            sure,
                             resent: Vec::new(),
                         };
                         post.written.entry(it.id).or_insert(written);
@@ -94,9 +97,7 @@ impl<'a> Post<'a> {
                     Memo::Resent(branch_id) => {
                         let others = post.others(author, it, branch_id);
                         let Some(written) = post.written.get_mut(&it.id) else { continue };
-                        for (_, at) in
-                            written.long_gone.iter_mut().filter(|it| others.contains(it.0))
-                        {
+                        for (_, at) in written.gone.iter_mut().filter(|it| others.contains(it.0)) {
                             *at = it.at.min(*at);
                         }
                         written.resent.extend(others.iter().map(|who| (*who, it.at)));
@@ -155,7 +156,8 @@ impl<'a> Post<'a> {
     }
 
     /// Those in the peer's view at this `memo` who hang up or lose their disks. Whoever has hung up before, or has
-    /// yet to save its seat there, may also bring another stay from a relative.
+    /// yet to save its seat there, may also bring another stay from a relative. So may one whom a regroup
+    /// is the first to seat after a restart.
     fn outstayed(
         &self,
         who: CastIndex,
@@ -176,11 +178,20 @@ impl<'a> Post<'a> {
                 it.branch_id == branch_id
                     && matches!(it.note, Note::Saved(id) if id.number >= seat.since)
             });
+            let has_only_its_disk = |view: &Commit| {
+                let mut lives = part.restarts.iter().filter(|it| (given..=view.at).contains(&it.0));
+                lives.any(|&(restart, _)| {
+                    let is_its =
+                        |it: &&Noted| matches!(it.note, Note::Restored(_)) && it.at >= restart;
+                    notes.iter().find(is_its).is_some_and(|it| it.branch_id != view.branch_id)
+                })
+            };
             let leaves = later.clone().filter(|it| match it.view.stay_of(device) {
                 Some(stay) => {
                     Some(stay) != known.view.stay_of(device)
                         && (saved.is_none_or(|saved| it.at < saved.at)
-                            || asks.clone().any(|at| at <= it.at))
+                            || asks.clone().any(|at| at <= it.at)
+                            || has_only_its_disk(it))
                 }
                 None => it.view.absentee(device).is_some(),
             });
@@ -191,13 +202,32 @@ impl<'a> Post<'a> {
         known.seats.iter().filter_map(ends).collect()
     }
 
-    /// Whether the peer had long hung up at `time`, and no branch had seated it since.
-    fn is_long_gone(&self, who: CastIndex, time: Micros) -> bool {
-        let (commits, device) = (&self.case.chain.commits, self.case.cast[who].device);
-        let earlier = commits.iter().rev().filter(|it| it.at <= time);
-        earlier.take_while(|it| !it.seats.contains_key(&who)).any(|it| {
-            it.at + SPREADING <= time && it.view.absentee(&device).is_some_and(|it| !it.dropped)
+    /// Whether the peer's person had hung up by `time`, and not asked again. Unless that `is_recorded` in the
+    /// branch of the question, and the peer had seen its call end, nobody can know of it at once.
+    fn had_hung_up(&self, who: CastIndex, time: Micros, is_recorded: bool) -> bool {
+        let notes = self.case.cast[who].notes_until(time).iter().rev();
+        let since_live = notes.take_while(|it| it.note != Note::Live(true));
+        let is_out =
+            |it: &&Noted| self.case.world.time(it.at..time, |it| it.peers[who].wanted) == 0;
+        let leaves = since_live.clone().filter(|it| it.note == Note::Leaving).filter(is_out);
+        leaves.last().is_some_and(|leave| {
+            let has_ended = |it: &Noted| {
+                (it.note == Note::Ended && it.branch_id == leave.branch_id)
+                    && (leave.at..time.saturating_sub(CLOCK_ERROR)).contains(&it.at)
+            };
+            leave.at + UNNOTICED <= time || is_recorded && since_live.clone().any(has_ended)
         })
+    }
+
+    /// Whether the two had long been in one healthy call, and in reach, until just before `time`.
+    fn was_beside(&self, a: CastIndex, b: CastIndex, time: Micros) -> bool {
+        let window = time.saturating_sub(UNNOTICED)..time.saturating_sub(100 * MS);
+        let is_apart = |epoch: &Period| {
+            let [one, other] = [a, b].map(|it| &epoch.peers[it]);
+            let is_well = [one, other].iter().all(|it| it.wanted && it.seated && !it.in_doubt);
+            !(epoch.reach(a, b) && is_well && one.home.is_some() && one.home == other.home)
+        };
+        self.case.world.time(window, is_apart) == 0
     }
 
     fn is_sure(&self, who: CastIndex, memo: &Memoed, branch_id: BranchId) -> bool {
@@ -237,7 +267,7 @@ impl<'a> Post<'a> {
         }));
         let ends = lists.iter().skip(1).map(|it| it.0).chain([NEVER]);
         let named = lists.iter().zip(ends).filter(|(it, _)| it.1).map(|(it, end)| it.0..end);
-        let from = if text.is_sure { NEVER } else { text.stays_until(reader) };
+        let from = if text.sure.contains(&reader) { NEVER } else { text.stays_until(reader) };
         let named = Spans::from_iter(named).intersect(&std::iter::once(from..NEVER).collect());
         let resent = text.resent.iter().find(|(who, at)| {
             *who == reader && named.touches(at - 1..*at) && self.keeps_choice(text.author, *at)

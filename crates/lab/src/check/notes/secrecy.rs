@@ -2,11 +2,12 @@
 
 use muster_node::DeviceId;
 
-use super::Post;
+use super::{Post, Written};
 use crate::check::findings::Findings;
 use crate::check::revoked::known_outcasts;
 use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
-use crate::record::entry::{Note, ViewId};
+use crate::record::DiskState;
+use crate::record::entry::ViewId;
 use crate::record::memo::Memo;
 use crate::report::Promise;
 
@@ -57,7 +58,7 @@ fn leak(
             "who had no seat when it was written"
         } else if limited.is_some_and(|written| {
             // An earlier view is one that its sender could not know to be out of date.
-            view.at > written.at && was_gone(post, opener, it)
+            view.at > written.at && written.left.contains(&opener) && was_gone(post, opener, it)
         }) {
             "who had hung up when it was written"
         } else {
@@ -79,22 +80,20 @@ fn misdelivery(post: &Post, who: CastIndex, it: &Memoed, reader: &DeviceId) -> O
 
 fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
     let text = post.written.get(&it.id).filter(|it| it.wording.is_text && it.author != reader);
-    // An old disk may have lost the hang-up, which is a known issue.
-    let text = text.filter(|_| !post.has_forgotten(reader, it.at));
-    // A minority takes a hang-up back, and cannot know that the majority has recorded it.
-    let has_taken_back = |time| {
-        let notes = post.case.cast[reader].notes_until(time).iter().rev();
-        let notes = notes.take_while(|noted| noted.life == it.life);
-        let mut phases =
-            notes.filter(|it| matches!(it.note, Note::Live(_) | Note::Leaving | Note::Ended));
-        phases.next().is_some_and(|live| {
-            let before = phases
-                .find(|it| it.branch_id == live.branch_id && !matches!(it.note, Note::Live(_)));
-            live.note == Note::Live(true) && before.is_some_and(|it| it.note == Note::Leaving)
-        })
+    // An old or full disk may have lost the only trace of the hang-up.
+    let may_forget = |who: CastIndex| {
+        let part = post.case.cast[who].part;
+        part.full().touches(0..it.at + 1)
+            || part.restarts.iter().any(|(at, disk)| *at <= it.at && *disk == DiskState::Old)
     };
-    let text = text.filter(|text| !has_taken_back(text.at));
-    text.is_some_and(|text| text.long_gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
+    let is_traceless = |text: &&Written| {
+        let mut witnesses = text.readers.iter().chain([&text.author]).filter(|who| **who != reader);
+        may_forget(reader)
+            && (!text.left.contains(&reader)
+                || witnesses.any(|who| post.has_forgotten(*who, it.at)))
+    };
+    let text = text.filter(|it| !is_traceless(it));
+    text.is_some_and(|text| text.gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
 }
 
 /// Whether the reader is its author, or one of those for whom somebody has sealed it.

@@ -411,6 +411,35 @@ fn a_reader_who_had_hung_up_may_not_read_a_text_that_names_it() {
     shows(unasked, Promise::Secrecy, "peer 4 could open it, who had hung up");
 }
 
+#[test]
+fn nor_may_one_whose_hang_up_is_unrecorded_or_fresh_or_lost_with_its_disk() {
+    let old = "{ at_s = 10.0, do = 'restart', who = 4, disk = 'old' },";
+    for (sides, leaves_at, then) in
+        [("'3-5', '0-2'", 4.0, ""), ("'3', '0-2,4-5'", 8.0, ""), ("'3', '0-2,4-5'", 4.0, old)]
+    {
+        let played = run(&format!(
+            "
+            duration_s = 40
+            peers = 6
+            call = [{{ name = 'ops', members = '0-5' }}]
+            step = [
+                {{ at_s = 0.0, do = 'snapshot', who = 4 }},
+                {{ at_s = 0.1, do = 'split', sides = [{sides}] }},
+                {{ at_s = {leaves_at}, do = 'leave', who = 4 }},
+                {{ at_s = 9.0, do = 'text', who = 3 }},
+                {then}
+                {{ at_s = 11.0, do = 'heal' }},
+                {{ at_s = 16.0, do = 'join', who = 4 }},
+                {{ at_s = 22.0, do = 'resend', who = 3 }},
+            ]"
+        ));
+        assert_eq!(forged_in(&played, 3, |memo| vec![memo]).exit_status(), 0);
+        let is_kept = |it: &Memo| !matches!(it, Memo::Resent(_));
+        let unasked = forged_in(&played, 3, |memo| Vec::from_iter(Some(memo).filter(is_kept)));
+        shows(unasked, Promise::Secrecy, "though it had hung up");
+    }
+}
+
 /// Peer 4 hangs up just after a text from a dead spot, and is back before its author is.
 fn outstayed(later: &str) -> Outcome {
     run(&format!(
