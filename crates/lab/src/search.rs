@@ -8,6 +8,7 @@ mod former;
 mod guests;
 mod invent;
 mod lasting;
+mod leavers;
 mod notes;
 mod orders;
 mod setting;

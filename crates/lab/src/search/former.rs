@@ -60,13 +60,13 @@ fn next_morning(draft: &mut Sketch) {
     draft.now += draft.range(500..3_000);
 }
 
-fn two_members(draft: &mut Sketch) -> (usize, usize) {
+pub(super) fn two_members(draft: &mut Sketch) -> (usize, usize) {
     let first = draft.range(0..draft.members);
     (first, (first + draft.range(1..draft.members)) % draft.members)
 }
 
 /// Splits each of these groups from the others, and from everybody else.
-fn part(draft: &mut Sketch, groups: &[&[usize]]) {
+pub(super) fn part(draft: &mut Sketch, groups: &[&[usize]]) {
     let rest: Vec<_> = (0..draft.peers).filter(|peer| !groups.concat().contains(peer)).collect();
     let quoted = |side: &[usize]| format!("'{}'", side.iter().copied().collect::<Peers>());
     let sides: Vec<_> = groups.iter().copied().chain([&rest[..]]).map(quoted).collect();

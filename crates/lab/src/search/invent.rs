@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
 use super::setting::{Setting, multicast_trouble, write_setting};
-use super::{former, guests, lasting, notes, orders, sites};
+use super::{former, guests, lasting, leavers, notes, orders, sites};
 use crate::dice::{self, Dice};
 use crate::scenario::Peers;
 
@@ -38,6 +38,9 @@ const FIRST_NOTES_SEED: u64 = 10_000_000_000;
 
 /// These all draw notes, and no others draw roll calls.
 const ROLL_SEEDS: Range<u64> = 30_000_000_000_000..FIRST_GUEST_SEED;
+
+/// These begin with a text beside somebody who hangs up.
+const LEAVER_SEEDS: Range<u64> = 95_000_000_000_000..96_000_000_000_000;
 
 /// Seeds below this draw no crowd, for the same reason. Of the rest, this share do, of these sizes.
 const CROWDS: (u64, f64, Range<usize>) = (1_000_000_000_000, 0.004, CROWD + 1..CROWD + 33);
@@ -91,6 +94,9 @@ pub fn invent(seed: u64) -> String {
     if draft.members >= 3 && dice::new(seed, "former", 0).random_bool(0.35) {
         let episodes = if draft.channel { former::ON_A_CHANNEL } else { former::ANY_CALL };
         draft.pick(episodes)(&mut draft);
+    }
+    if draft.members >= 3 && LEAVER_SEEDS.contains(&seed) {
+        leavers::text_beside_a_leaver(&mut draft);
     }
     let episodes = draft.range(3..16);
     let lost_at = draft.guests.is_some().then(|| draft.range(0..episodes));
