@@ -10,6 +10,7 @@
 //! `journal/seat-keys.md` says what the model leaves out, and why that hides no fork.
 //! [`Pipeline::check`] does the same for votes ahead, which span several views.
 //! [`standing`] checks who may be in a call, across its branches, and [`lines`] who hears whom there.
+//! [`stays`] checks who gets a text.
 
 #![cfg(feature = "sabotage")]
 
@@ -19,6 +20,7 @@ pub mod lines;
 mod search;
 pub mod standing;
 mod state;
+pub mod stays;
 
 pub use ahead::{Findings, Flaw, Pipeline};
 pub use search::Report;

@@ -74,7 +74,11 @@ impl Membership {
     pub(super) fn want_in(&mut self) {
         match self.intent {
             Intent::Leaving { .. } => {
-                self.notes.stay.renew(self.me.1);
+                // The last member's hang-up ends the call within a moment, or else was none.
+                if self.view().is_none_or(|it| it.seats.len() > 1 || it.seat_of(self.me).is_none())
+                {
+                    self.notes.stay.renew(self.me.1);
+                }
                 self.set_intent(Intent::Rejoining);
                 self.seeker.ask_afresh();
             }

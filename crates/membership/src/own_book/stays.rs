@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Seat, View};
 
 /// What a device knows of its own stay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OwnStay {
     /// A new one, or the one that we bring from a relative, until a view has seated us with it.
     wanted: Option<StayId>,
