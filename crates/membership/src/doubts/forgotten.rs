@@ -20,7 +20,7 @@ pub(super) fn spare_their_guests<'a>(
 ) -> (Cow<'a, Trust>, News) {
     let is_guest = |comer: &Comer| {
         let link = comer.1.filter(|it| it.host.is_none() && !kept.trust.has_cancelled(it.ticket));
-        link.is_some_and(|link| kept.watched.iter().any(|it| link.ticket == it.into()))
+        link.is_some_and(|link| kept.watched.contains(&link.ticket))
             && !kept.trust.spared().contains(comer)
     };
     let comers = view.members().map(|it| (it, view.lines.comer((&it).into())));
@@ -53,8 +53,12 @@ pub(super) fn watch(
     let is_start = view.lines.cancelled().iter().any(|it| !kept.trust.has_cancelled(*it));
     let was_here = view.seat(&me).is_none_or(|it| it.since < view.number);
     let is_due = !is_clean || is_start && (was_here || kept.trust == Trust::default());
-    let changed = view.tickets.iter().filter(|it| is_due && kept.watched.contains(it) != is_clean);
-    changed.map(|it| (*it, Memento::Watched(is_clean))).collect()
+    let changed = view
+        .tickets
+        .iter()
+        .map(Into::into)
+        .filter(|it| is_due && kept.watched.contains(it) != is_clean);
+    changed.map(|it| (me, Memento::Watched(it, is_clean))).collect()
 }
 
 /// Whether the branch has every cancel and every bar that we have. Or else it may have admitted anybody.

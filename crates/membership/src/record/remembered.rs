@@ -39,7 +39,7 @@ pub struct Remembered {
     /// its own host instead, and this device may be among them.
     pub hosts: Vec<(DeviceId, DeviceId)>,
     /// The tickets that it has seen open from their start, with nobody listed whom it doubts or bars.
-    pub watched: Vec<DeviceId>,
+    pub watched: Vec<TicketPrint>,
     /// The branches that this device has left, each with the last view that it had there.
     pub left: Vec<(BranchId, ViewNumber, Print)>,
 }
@@ -122,8 +122,8 @@ pub enum Memento {
     RevokedHost,
     /// So many that no longer had any effect have been taken out of the saved list.
     Omitted(usize),
-    /// Puts a ticket among the [`Remembered::watched`], or takes it off.
-    Watched(bool),
+    /// Puts a ticket among the [`Remembered::watched`], or takes it off. It is about no device.
+    Watched(TicketPrint, bool),
 }
 
 impl Memento {

@@ -136,7 +136,10 @@ impl Peer {
             // Ahead of the record's own write or deletion, so that no crash keeps that without these. But a
             // cancel can be read from that write again, so no seat waits for it.
             let can_wait = new.iter().all(|it| {
-                matches!(it.memento, Memento::Cut(_) | Memento::Spares(..) | Memento::Watched(true))
+                matches!(
+                    it.memento,
+                    Memento::Cut(_) | Memento::Spares(..) | Memento::Watched(_, true)
+                )
             });
             let keep = Action::Keep(new.into_iter().map(Kept::Bar).collect());
             self.actions.insert(if can_wait { self.actions.len() } else { 0 }, keep);
@@ -194,7 +197,7 @@ impl Peer {
             Memento::Missed(name) => held.missed.iter().any(|it| (&it.0, &it.1) == (device, name)),
             Memento::Suspected => held.suspects.contains(device),
             Memento::Cleared => !held.suspects.contains(device),
-            Memento::Watched(is) => held.watched.contains(device) == *is,
+            Memento::Watched(ticket, is) => held.watched.contains(ticket) == *is,
             Memento::Revoked
             | Memento::HungUp(..)
             | Memento::LedTo(_)
@@ -228,8 +231,8 @@ impl Peer {
             Memento::Missed(name) => add(&mut held.missed, (*device, name.clone())),
             Memento::Suspected => add(&mut held.suspects, *device),
             Memento::Cleared => set(&mut held.suspects, *device, false),
-            Memento::Watched(true) => add(&mut held.watched, *device),
-            Memento::Watched(false) => set(&mut held.watched, *device, false),
+            Memento::Watched(ticket, true) => add(&mut held.watched, *ticket),
+            Memento::Watched(ticket, false) => set(&mut held.watched, *ticket, false),
             Memento::Revoked
             | Memento::HungUp(..)
             | Memento::LedTo(_)
