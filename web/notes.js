@@ -61,7 +61,7 @@ export function wireNotes(send, unsentOrders) {
       request === "cancel_alert"
         ? confirmNow({
             question: "Cancel your alert?",
-            detail: "Everybody is told that it is over.",
+            detail: "Those who are in a call with you are told that it is over.",
             grave: { verb, act: () => send({ note: [null, request] }) },
             applies: (later) => later.notes.cards.some(({ id }) => id === card.id),
           })

@@ -543,8 +543,9 @@ impl Board {
     }
 
     fn remove(&mut self, id: NoteId) {
-        self.places.remove(&id).and_then(|place| self.held.remove(&place));
-        self.gone.push_back(id);
+        let held = self.places.remove(&id).and_then(|place| self.held.remove(&place));
+        // One that stands must be taken again, when its author is back.
+        self.gone.extend(held.is_none_or(|it| !it.stands()).then_some(id));
         self.gone.drain(..self.gone.len().saturating_sub(MAX_GONE));
     }
 }

@@ -172,6 +172,11 @@ fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card
         let text = (format!("{whose}, {at}"), words::alert(alert));
         add(rank, &alert.id, Mood::Bad, text, Vec::from_iter(choice));
     }
+    if let Some(id) = &notes.unsent_cancel {
+        let detail = "You had hung up, so nobody has its cancel. Join again, or have somebody there clear it.";
+        let text = (format!("Your alert still stands{on}"), detail.into());
+        add(1, id, Mood::Doubtful, text, vec![("OK", NoteRequest::Clear(Some(id.clone())))]);
+    }
     for roll in roll_calls.iter().filter(|it| !it.mine && !it.answered) {
         let text = (format!("Roll call by {}", of(&roll.who)), words::roll_call(roll));
         let answer = NoteRequest::AnswerRollCall(Some(roll.id.clone()));

@@ -218,3 +218,57 @@ fn two_alerts_that_nothing_puts_in_order_become_one_which_is_acknowledged_afresh
     eventually(|| [&ann, &bob].iter().all(|it| state(it, "alerts").len() == 1).then_some(()));
     assert_eq!(state(&bob, "alerts")[0]["answered"], false);
 }
+
+#[test]
+fn a_plain_alert_does_not_bear_the_words_of_one_that_was_left_in_another_call() {
+    let ([ann, _bob], [anns, _bobs]) = pair();
+    ann.ask(&["alert", "--text", "snake bite"]);
+    deliver_an_alert(&ann);
+    assert_eq!(state(&ann, "alerts")[0]["text"], "snake bite");
+    ann.ask(&["leave"]);
+    drop(anns);
+    let _anns = ann.up(&[]);
+    let (_cy, mut cys) = elsewhere(&ann);
+    ann.ask(&["alert", "--call", "LOG"]);
+    assert_eq!(alert(&mut cys, "raised").get("text"), None);
+}
+
+#[test]
+fn a_cancel_that_names_one_call_spares_a_separate_alert_in_one_that_was_left() {
+    let ([ann, bob], [_anns, _bobs]) = pair();
+    deliver_an_alert(&ann);
+    let (cy, mut cys) = elsewhere(&ann);
+    // Once somebody has answered, neither alert goes to the other call.
+    let is_answered = |call: usize| {
+        let status = ann.ask(&["status"]);
+        (status["calls"][call]["alerts"][0]["answered_by"][0].is_object()).then_some(())
+    };
+    bob.ask(&["acknowledge"]);
+    ann.ask(&["text", "--call", "LOG", "here"]);
+    cys.next("text");
+    ann.ask(&["alert", "--call", "LOG"]);
+    alert(&mut cys, "raised");
+    cy.ask(&["acknowledge"]);
+    (0..2).for_each(|call| eventually(|| is_answered(call)));
+    ann.ask(&["leave", "OPS"]);
+    ann.ask(&["alert", "--cancel", "--call", "LOG"]);
+    assert!(ann.words(&["status"]).contains("ALERT"));
+}
+
+#[test]
+fn two_roll_calls_that_nothing_puts_in_order_become_one() {
+    let ([ann, bob], [anns, mut bobs]) = pair();
+    ann.ask(&["roll-call"]);
+    bobs.next("roll_call");
+    bobs.signal(Signal::SIGSTOP);
+    drop(anns);
+    fs::remove_file(ann.home.join("calls/notes")).unwrap();
+    let anns = ann.up(&[]);
+    ann.ask(&["roll-call"]);
+    drop(anns);
+    let _anns = ann.up(&[]);
+    bobs.signal(Signal::SIGCONT);
+    // Her second roll call, and then the one that stands for both.
+    (0..2).for_each(|_| _ = bobs.until("roll_call", |it| it["state"] == "called"));
+    eventually(|| [&ann, &bob].iter().all(|it| state(it, "roll_calls").len() == 1).then_some(()));
+}

@@ -411,3 +411,15 @@ fn the_next_shift_hands_on_the_end_of_a_roll_call_that_nobody_was_told_of() {
     let (_cys, address) = ann.up(&[]);
     assert_eq!(bob.up(&["--via", &address]).0.next("roll_call")["state"], "ended");
 }
+
+#[test]
+fn a_cancel_after_a_hang_up_says_that_nobody_has_it_until_its_sender_is_back() {
+    let ([ann, _bob], [_anns, mut bobs]) = pair();
+    ann.ask(&["alert"]);
+    eventually(|| (state(&ann, "alerts")[0]["got"] == 1).then_some(()));
+    ann.ask(&["leave"]);
+    assert!(ann.words(&["alert", "--cancel"]).contains("the cancel of your alert"));
+    card(&ann, "Your alert still stands on OPS");
+    ann.ask(&["join", "OPS"]);
+    alert(&mut bobs, "cancelled");
+}

@@ -57,6 +57,7 @@ impl Board {
             return;
         }
         self.vouch(view);
+        self.show_again(now, view);
         let before = self.companies.remove(&call_id);
         for id in Vec::from_iter(self.standing(call_id, &Body::ALERT).map(|it| it.note.id())) {
             let people = before.iter().flat_map(Company::people);
@@ -94,6 +95,19 @@ impl Board {
             self.tell_roll(id);
         }
         self.companies.insert(call_id, company);
+    }
+
+    /// What our person has put away while its author was gone stays on screen again, once `view` seats that one.
+    fn show_again(&mut self, now: Time, view: &View) {
+        let is_back = |it: &&Held| {
+            it.is_cleared()
+                && it.note.call_id == view.branch_id().call_id()
+                && view.seat(&it.note.author).is_some()
+        };
+        for id in Vec::from_iter(self.all_standing().filter(is_back).map(|it| it.note.id())) {
+            self.mark(now, id, |marks| marks.cleared = false);
+            self.save_by(now, id);
+        }
     }
 
     /// What we hold of somebody whom `view` bars is from before that, if we have kept our seat.
@@ -215,8 +229,8 @@ impl Board {
 
     /// The roll of a roll call that `ends` these. One that is called again keeps its missing.
     pub(super) fn next_roll(&self, call_id: CallId, ends: &[NoteId]) -> Roll {
-        let earlier = ends.first().and_then(|id| self.get(*id));
-        let missing = earlier.into_iter().flat_map(Held::roll).filter(|it| !it.1.has_left);
+        let earlier = self.pick(ends).filter(|it| it.stands() || it.note.id() == ends[0]);
+        let missing = earlier.flat_map(Held::roll).filter(|it| !it.1.has_left);
         let mut roll = missing.map(|(device, line)| (*device, line.clone())).collect();
         self.companies.get(&call_id).inspect(|it| it.call_over(&mut roll, self.me));
         roll

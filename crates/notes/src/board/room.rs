@@ -19,7 +19,7 @@ const MAX_RESERVE: usize = 8_000;
 enum Need {
     /// It is only history.
     Spare,
-    /// The log or a reader lacks it, but we cannot refuse more like it: it is another's, or of a call
+    /// It stands, or the log or a reader lacks it, but we cannot refuse more like it: it is another's, or of a call
     /// that we are not in.
     Reserve,
     Kept,
@@ -73,7 +73,10 @@ impl Board {
             || is_awaited && listed.is_some() && held.note.author == self.me
         {
             Need::Kept
-        } else if is_awaited || self.kept_since.is_some_and(|since| held.came_at >= since) {
+        } else if is_awaited
+            || held.stands()
+            || self.kept_since.is_some_and(|since| held.came_at >= since)
+        {
             Need::Reserve
         } else {
             Need::Spare

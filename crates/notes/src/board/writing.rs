@@ -190,13 +190,18 @@ impl Board {
         // All may write at once, before any has heard of the others' notes. The board must hold those.
         let share = (BURST * readers.len()).div_ceil(MAX_HELD - MAX_HELD / 10);
         let cost = |body: &Body| (NOTE_COST + body.length()).max(share);
-        // Nor may they pile up where they leave more slowly than the allowance grows.
+        // Nor may they pile up where they leave more slowly than the allowance grows. Those from a dead spot have
+        // a limit of their own.
         let waits = |held: &&Held| {
             held.is_like(call_id, self.me, body)
                 && body.length() > 0
                 && held.got().is_empty()
                 && !held.has_left
-                && !held.owed().is_disjoint(&readers)
+                && held
+                    .inquiry
+                    .present
+                    .iter()
+                    .any(|it| held.owed().contains(it) && readers.contains(it))
         };
         let waiting: usize = self.held.values().filter(waits).map(|it| cost(&it.note.body)).sum();
         if self.allowance.own.level(now, &call_id).min(BURST.saturating_sub(waiting)) < cost(body) {

@@ -199,6 +199,9 @@ pub struct NotesState {
     /// The number of the one that is being played again.
     pub replaying: Option<u32>,
     pub positions: Vec<PositionReport>,
+    /// The id of the cancel of this device's alert, which nobody has, in a call that the person has left.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unsent_cancel: Option<String>,
 }
 
 /// An alert or a roll call that stands.

@@ -650,3 +650,37 @@ fn a_text_that_is_sent_again_is_not_overtaken_by_the_next_which_another_member_b
     call.heal().within(9_000, |call| texts(call, 4) == texts(call, 3));
     call.finish();
 }
+
+#[test]
+fn a_dead_spot_refuses_no_text_that_keeps_to_the_rate() {
+    let mut call = Incident::with_members(2);
+    call.split(&["0", "1"]);
+    (0..60).for_each(|_| write_dated(call.advance(1_500), "report", 0));
+    call.heal().within(30_000, |call| texts(call, 0).len() == 60);
+}
+
+#[test]
+fn a_cleared_alert_is_not_put_away_again_when_its_sender_is_lost_once_more() {
+    let mut call = Incident::with_members(4);
+    call.make("3", "alert").advance(500).split(&["0-2", "3"]).advance(4_000);
+    let id = held(&mut call, 0, |it| Some(it.note.id()))[0];
+    call.operate(0, |peer, now| peer.clear_note(now, id));
+    for _ in 0..520 {
+        call.advance(1_000).command(1, |peer, now, id| {
+            peer.write_note(now, id, (Body::RollCall, 0), None).unwrap();
+            peer.withdraw_note(now, id, (Body::RollCall, 0)).unwrap();
+        });
+    }
+    let is_cleared = |call: &mut Incident| held(call, 0, |it| it.stands().then(|| it.is_cleared()));
+    assert_eq!(is_cleared(call.advance(1_000)), [true]);
+    assert_eq!(is_cleared(call.heal().becomes_call_of("0-3", 9_000)), [false]);
+}
+
+#[test]
+fn a_roll_call_that_its_callers_disk_has_lost_keeps_those_who_had_dropped_out() {
+    let mut call = Incident::with_members(5);
+    let lost = call.device(4);
+    call.make("4", "kill").advance(4_000).make("0", "roll_call").advance(1_000);
+    call.restart("0", "empty").advance(9_000);
+    assert_eq!(held(&mut call, 0, |it| it.stands().then(|| it.roll().contains_key(&lost))), [true]);
+}

@@ -26,7 +26,11 @@ impl Session {
         let (now, alert) = (cx.now, Body::alert(self.standby.positions.own(cx.now), is_pressed));
         let first = first.into();
         let earlier = Vec::from_iter(self.own_alerts(cx).iter().map(|it| it.note.clone()));
-        let alert = alert.saying(text.or_else(|| earlier.last()?.body.text()));
+        // The words of one that was left behind in another call are of another emergency.
+        let is_current =
+            |it: &&Held| it.got().is_empty() || self.shown_call(it.note.call_id).is_some();
+        let current = self.own_alerts(cx).into_iter().rfind(is_current);
+        let alert = alert.saying(text.or_else(|| current?.note.body.text()));
         let raise = |branch_id| {
             Some((
                 branch_id,

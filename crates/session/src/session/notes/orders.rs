@@ -208,12 +208,6 @@ impl Session {
     ) -> Result<(), Failure> {
         let is_own = |it: &Held| stands(it, &like) && it.note.author == self.device;
         let mut own = self.find(cx, name, None, is_own)?;
-        // Nobody can name a call that has ended.
-        own.extend(
-            self.find(cx, None, None, is_own)?
-                .into_iter()
-                .filter(|(_, it)| self.shown_call(it.call_id).is_none()),
-        );
         own.sort_by_key(|(branch_id, _)| *branch_id);
         own.dedup_by_key(|(branch_id, _)| *branch_id);
         if own.is_empty() {
@@ -232,6 +226,9 @@ impl Session {
                 self.warn_of_cancel(cx, branch_id, sink);
             }
             self.wait_for(branch_id, &note, end.id(), Change::Over, sink);
+            if self.stranded_cancel(cx, end.call_id).is_some() {
+                self.once_saved(end.id(), self.left_unsent(cx, branch_id), sink);
+            }
         }
         Ok(())
     }
@@ -269,6 +266,7 @@ impl Session {
     ) -> Result<(), Failure> {
         let may = |it: &Held| match it.note.body {
             Body::Missed { .. } => it.note.author != self.device && !it.is_cleared(),
+            Body::End => id.is_some() && it.note.author == self.device,
             _ => it.stands() && it.is_answered() && !it.is_cleared() && self.has_gone(&it.note),
         };
         let is_lacked = |it: &Held| {

@@ -1,8 +1,8 @@
 //! Who has not answered this device's roll call or alert, and what helps to find them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, Context, DeviceId, Held, RollLine, Sighting};
+use muster_node::{Body, CallId, Context, DeviceId, Held, RollLine, Sighting};
 
 use super::state::Namer;
 use crate::report::Unanswered;
@@ -12,6 +12,7 @@ use crate::session::positions::aged_since;
 impl Session {
     /// Keeps with each roll what is known of its missing, so that it outlasts a restart.
     pub(super) fn review_rolls(&self, cx: &mut Context) {
+        self.unite_roll_calls(cx);
         let rolls = cx.peer.board().all_standing().filter(|it| it.note.author == self.device);
         let sightings = |held: &Held| {
             let sight = |(device, line): (&DeviceId, _)| {
@@ -22,6 +23,18 @@ impl Session {
         };
         for (id, sightings) in Vec::from_iter(rolls.map(sightings)) {
             cx.peer.board_mut().sight(cx.now, id, sightings);
+        }
+    }
+
+    /// An old disk can leave two of ours standing in one call, and nothing to tell which is the later. So
+    /// one with the names of both takes their place. If that is refused now, it is tried at the next review.
+    fn unite_roll_calls(&self, cx: &mut Context) {
+        let own = cx.peer.board().all_standing().map(|it| &it.note);
+        let own = own.filter(|it| it.author == self.device && it.body == Body::RollCall);
+        let mut seen = BTreeSet::new();
+        let twice = own.map(|it| it.call_id).filter(|it| !seen.insert(*it));
+        for branch_id in BTreeSet::from_iter(twice.filter_map(|it| self.shown_call(it))) {
+            _ = cx.peer.write_note(cx.now, branch_id, (Body::RollCall, self.stamp()), None);
         }
     }
 

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use muster_node::{Body, BranchId, Context, DeviceId, Held, Name};
+use muster_node::{Body, BranchId, CallId, Context, DeviceId, Held, Name, NoteId};
 
 use super::{People, time_of};
 use crate::report::{CallNotes, Count, MissedTalk, NotesState, Somebody, StandingState, TextState};
@@ -97,19 +97,27 @@ impl Session {
         let notes = |(last, title): &(BranchId, String)| {
             let shown = self.shown_call(last.call_id());
             let (branch_id, has_ended) = (shown.unwrap_or(*last), shown.is_none());
+            let unsent_cancel = self.stranded_cancel(cx, last.call_id()).map(|it| it.to_string());
             let waits = |it: &Held| match (it.note.author == self.device, &it.note.body) {
                 (false, Body::Text(_)) => !it.is_answered(),
                 (true, Body::Text(_)) => it.got().is_empty() && !it.is_cleared(),
                 _ => it.stands() && !it.is_cleared(),
             };
-            cx.peer.board().notes(branch_id.call_id()).find(|it| waits(it))?;
+            cx.peer
+                .board()
+                .notes(branch_id.call_id())
+                .find(|it| unsent_cancel.is_some() || waits(it))?;
             let NotesState { mut alerts, mut roll_calls, mut texts, .. } =
                 self.notes_state(cx, branch_id);
             alerts.retain(|it| !(it.mine && has_ended && is_carried_on));
             roll_calls.retain(|_| !has_ended);
             texts.retain(|it| !it.read || it.is_pressing);
-            let is_empty = alerts.is_empty() && roll_calls.is_empty() && texts.is_empty();
-            let notes = NotesState { alerts, roll_calls, texts, ..NotesState::default() };
+            let is_empty = alerts.is_empty()
+                && roll_calls.is_empty()
+                && texts.is_empty()
+                && unsent_cancel.is_none();
+            let notes =
+                NotesState { alerts, roll_calls, texts, unsent_cancel, ..NotesState::default() };
             (!is_empty).then(|| CallNotes {
                 call: branch_id.to_string(),
                 call_name: title.clone(),
@@ -117,6 +125,14 @@ impl Session {
             })
         };
         others.filter_map(notes).collect()
+    }
+
+    /// The cancel of our alert in a call that the person has left, if nobody has it, and they have not put it away.
+    pub(super) fn stranded_cancel(&self, cx: &Context, call_id: CallId) -> Option<NoteId> {
+        self.shown_call(call_id).is_none().then_some(())?;
+        let unsent = cx.peer.board().unsent().filter(|it| it.note.call_id == call_id);
+        let last = unsent.filter(|it| it.note.body == Body::End).last();
+        last.filter(|it| !it.is_cleared()).map(|it| it.note.id())
     }
 
     /// No count is whole without those who had dropped out, or those from whom an alert is withheld.
