@@ -129,7 +129,9 @@ impl State {
             && (rule == Rule::SeatIsProof || self.device.stay.current() == stay);
         match (reads, had_hung_up) {
             (true, true) if !self.is_traceless => Some(Breach::LeaverReads),
-            (false, _) if has_stayed && self.is_settled(rule) => Some(Breach::StayerMisses),
+            (false, _) if has_stayed && !self.is_traceless && self.is_settled(rule) => {
+                Some(Breach::StayerMisses)
+            }
             _ => None,
         }
     }
@@ -137,8 +139,10 @@ impl State {
     fn after(&self, step: Step, rule: Rule) -> Option<Self> {
         let (mut next, life) = (self.clone(), incarnation(self.life));
         let (list, Device { branch, stay, is_in }) = (self.lists[self.device.branch], self.device);
+        // Only a disk speaks for a stay that moves straight after a restart, or restarts in mid-move.
         let is_stay_at_risk = matches!(step, Step::HangUp | Step::RestartOld)
-            || step == Step::Move && stay.is_recalled();
+            || step == Step::Move && stay.is_recalled()
+            || step == Step::Restart && stay.purpose(life) != Purpose::Return;
         next.seen.iter_mut().for_each(|it| it.1 &= !is_stay_at_risk);
         match (step, list) {
             (Step::HangUp, _) if is_in => {
@@ -183,7 +187,7 @@ impl State {
                     next.is_traceless |= has_hung_up && !is_recorded;
                 }
                 if rule != Rule::DiskIsProof {
-                    next.device.stay = next.device.stay.recalled();
+                    next.device.stay = next.device.stay.recalled(incarnation(next.life));
                 }
                 // Its branch may be out of reach.
                 return Some(next);

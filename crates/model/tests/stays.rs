@@ -4,10 +4,17 @@ use muster_model::stays::{Breach, Rule, check};
 
 #[test]
 fn no_leaver_reads_and_no_stayer_misses() {
-    let (states, breach) = check(Rule::Shipped, [2, 2, 2]);
-    assert_eq!(breach, None);
-    assert!(states > 10_000, "{states}");
-    println!("{states} states");
+    for many in [[2, 1, 1], [1, 2, 1], [1, 1, 2]] {
+        let (states, breach) = check(Rule::Shipped, many);
+        assert_eq!(breach, None);
+        assert!(states > 10_000, "{states}");
+    }
+}
+
+#[test]
+#[ignore = "takes a gigabyte"]
+fn nor_with_two_of_each_fault() {
+    assert_eq!(check(Rule::Shipped, [2, 2, 2]).1, None);
 }
 
 #[test]

@@ -40,9 +40,13 @@ impl OwnStay {
         Self { wanted: Some(own), listed: Some(listed), ..Self::default() }
     }
 
-    /// The same, as it is read from the disk.
-    pub fn recalled(self) -> Self {
-        Self { is_recalled: true, ..self }
+    /// The same, as it is read from the disk in this `life`. The branch is asked for whichever stay it lists,
+    /// or else for a new one: one that was only wanted may have been granted and hung up since.
+    pub fn recalled(mut self, life: Incarnation) -> Self {
+        self.is_recalled = true;
+        self.wanted.take_if(|it| Some(*it) == self.listed);
+        self.wanted.is_some().then(|| self.renew(life));
+        self
     }
 
     /// Whether nothing but the disk has spoken for it.
