@@ -1,6 +1,6 @@
 # A reader is struck for a seat that it never took
 
-Area: messages. Status: open.
+Area: messages. Status: fixed.
 
 **Found by** [the search](../eighth-release-search.md#the-last-search), on seed 1000151700598, as `integrity`. 0.7.0 has no stays, and does not raise it.
 
@@ -10,6 +10,10 @@ It never gets them. The count goes to 4 of 4 and names it among those who lack t
 **Cause,** from the timeline and by reading. Peer 58 had come back on an old disk, and the old call had voted it a seat that it never saved. It followed the regroup, and has another stay there.
 The old call lists it as dropped, under the first stay. `strike_leavers` waits for a relative that is behind only if it has seen that earlier stay end, and nobody had.
 
-**Not tried.** Nothing says which of two stays is the later. Waiting until the relative has seated that reader again would show it, at the price of naming true leavers later.
+A tester (a model) later showed it with real processes and no old disk: the reader had hung up unrecorded, and joined the regroup.
 
-Seed 100000152005159, with only eight peers, may be the same fault.
+**Fix.** Nothing says which of two stays is the later, so a relative's list strikes nobody. That takes a signed hang-up, the list of the branch that the text was written in, or the reader itself, present in another stay.
+
+**Test.** `a_relative_that_lists_a_reader_in_another_stay_does_not_take_it_off_a_text`.
+
+**Cost.** A true leaver is counted as waiting, and not as one to send it to, until it is back.

@@ -176,7 +176,25 @@ mod tests {
     use muster_base::{Identity, Incarnation};
 
     use super::*;
+    use crate::board::room::tests::note;
     use crate::{Body, Writer};
+
+    #[test]
+    fn an_old_text_is_for_the_seats_that_had_lasted_since_it_was_written() {
+        let (note, now) = (note(0, Body::Text("road".into()), &[2, 3, 4]), Time::default());
+        let (branch_id, [stayer, rejoiner, unknown]) =
+            (BranchId([3; 16]), [2, 3, 4].map(|it| DeviceId([it; 32])));
+        let [mut old, mut new, mut next] = [note.author; 3].map(Board::new);
+        old.add(now, note.clone(), false);
+        old.mark(now, note.id(), |it| it.memory.written_in = Some((branch_id, ViewNumber(5))));
+        new.note_old_seat(branch_id, stayer, ViewNumber(5));
+        new.note_old_seat(branch_id, rejoiner, ViewNumber(7));
+        assert!(new.restore(now, &[old.poll_page(now).unwrap().entry], true));
+        assert!(next.restore(now, &[new.poll_page(now).unwrap().entry], true));
+        let stay = Some(stay_of_old_seat(branch_id, ViewNumber(5)));
+        let stays = Stays::from([(stayer, stay), (rejoiner, None), (unknown, None)]);
+        assert_eq!(next.get(note.id()).unwrap().marks.doubts.stays, stays);
+    }
 
     /// Another holder may find that reader in its old stay, where a relative still lists that.
     #[test]
