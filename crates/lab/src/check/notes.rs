@@ -227,7 +227,10 @@ impl<'a> Post<'a> {
             let is_well = [one, other].iter().all(|it| it.wanted && it.seated && !it.in_doubt);
             !(epoch.reach(a, b) && is_well && one.home.is_some() && one.home == other.home)
         };
-        self.case.world.time(window, is_apart) == 0
+        let notes = self.case.cast[b].notes_until(time).iter().rev();
+        let mut lately =
+            notes.take_while(|it| it.at >= window.start || it.note != Note::Live(true));
+        !lately.any(|it| it.note == Note::Leaving) && self.case.world.time(window, is_apart) == 0
     }
 
     fn is_sure(&self, who: CastIndex, memo: &Memoed, branch_id: BranchId) -> bool {
