@@ -92,3 +92,12 @@ fn a_restart_and_a_regroup_cost_no_text_if_half_of_the_list_have_no_later_view()
     call.within(9_000, |call| [2, 3].map(|it| texts(call, it).len()) == [1; 2]);
     call.finish();
 }
+
+#[test]
+fn a_leaver_whom_a_recovery_has_forgotten_stays_in_the_count() {
+    let mut call = Incident::with_members(4);
+    call.split(&["0", "1-3"]).advance(2_000).make("0", "text").advance(100).make("0", "kill");
+    call.make("3", "leave").advance(1_000).make("1-2", "kill").heal().restart("0-2", "intact");
+    call.becomes_call_of("0-2", 9_000).advance(3_000);
+    assert_eq!(held(&mut call, 0, |it| Some(it.count().1 + it.absent().count())), [3]);
+}
