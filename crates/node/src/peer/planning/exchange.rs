@@ -6,6 +6,8 @@
 mod news;
 mod pull;
 mod receipts;
+#[cfg(test)]
+mod tests;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
