@@ -36,7 +36,7 @@ Two carriers are still not joined by clients who consult both. A deputy, or one 
 A device first compares its own part. If a whole scope differs in many places, it next asks for the moves of those who are in touch with it, 64 people at a time, and only then for the rest.
 A giver answers those who want only their own part before it stirs more partners. So no question waits for long, however many clients there are. In 0.8.0, by reading, over 1,300 could starve each other for good.
 
-The budget is still 100 kbit/s, but a message that is answered within 60 ms gets back 31 parts of 32. So a good link carries up to 3.2 Mbit/s, and a slow or lossy one what it did.
+The budget is still 100 kbit/s, but a message that is answered within 100 ms gets back 31 parts of 32. So a good link carries up to 3.2 Mbit/s, and a slow or lossy one what it did.
 A rate that rises and falls with the measured delay lost: a client is heard three times, which gives no baseline.
 
 **Receipts.** When a partner has had its own move, the giver says so to where that move came from, and so on back. That is sent once, so a loss leaves only "not known to have it yet".

@@ -47,8 +47,12 @@ impl DeviceSettings {
         self.change_shift(ShiftChange::Begin(card.into()), told)
     }
 
-    /// Shows a code, and asks about each offer unless the person has `agreed` beforehand.
+    /// Shows a code, and asks about each offer unless the person has `agreed` beforehand. If yesterday's card still
+    /// counts, that waits until the device hears that it has ended.
     pub fn sign_in(&self, agreed: bool, output: &mut Printer) -> Result<(), Failure> {
+        while !self.may_walk_in() {
+            std::thread::sleep(LOOK_EVERY);
+        }
         loop {
             let (code, modules) = self.new_code()?;
             if io::stderr().is_terminal() {

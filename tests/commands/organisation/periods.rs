@@ -136,3 +136,18 @@ fn a_card_and_a_plan_may_be_larger_than_any_roster() {
         1
     );
 }
+
+#[test]
+fn a_walk_in_who_was_off_at_the_period_s_end_is_shown_a_new_code() {
+    let office = Office::new(ROSTER);
+    let [(dee, _deputy), _ann] = gather(&office, ["D1", "A1"]);
+    let wes = Device::new("unknown");
+    let mut walk_in = wes.start(&["walk-in", "--yes"]);
+    let code = walk_in.until("plan", |it| it["plan"] == "code");
+    dee.ask(&["vouch", code["code"].as_str().unwrap(), "Wes", "--on", "MED-1"]);
+    is_with(&mut walk_in, "MED-1", &["Dee", "Ann", "Wes"]);
+    walk_in.signal(Signal::SIGINT);
+    walk_in.exit();
+    dee.ask(&["close-period"]);
+    wes.start(&["walk-in", "--yes", &address(&dee)]).until("plan", |it| it["plan"] == "code");
+}

@@ -28,7 +28,7 @@ use crate::{Contact, MAX_EXTRA, Way};
 type Budget = Bucket<6_000, 12_500>;
 /// A message that is answered within this time has met no long queue, and costs only this part of its bytes.
 /// So good links carry up to 3.2 Mbit/s.
-const PROMPT: (Duration, usize) = (ms(60), 32);
+const PROMPT: (Duration, usize) = (ms(100), 32);
 /// What a message costs besides its own bytes.
 const OVERHEAD: usize = 80;
 /// The first and the longest wait for an answer.

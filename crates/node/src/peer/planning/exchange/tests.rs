@@ -14,7 +14,8 @@ fn serve(clients: usize, one_way: Duration) -> Duration {
     };
     let cards = Vec::from_iter((0..clients).map(card));
     let roster = cards.iter().map(|it| (&**it.credential(), false));
-    let (deputy, none) = (office.commission(card(clients), roster, &BTreeSet::new()), Plan::default());
+    let (deputy, none) =
+        (office.commission(card(clients), roster, &BTreeSet::new()), Plan::default());
     let notices = Notices::default();
     let desk = Desk::new(&deputy, none.read(&notices)).unwrap();
     let on = vec!["DIV C".parse().unwrap()];
@@ -29,7 +30,8 @@ fn serve(clients: usize, one_way: Duration) -> Duration {
     let mut all = Vec::from_iter((0..=clients).map(|n| {
         let (mut exchange, is_carrier) = (Exchange::default(), n == clients);
         let keeps = if is_carrier { Keeps::All } else { Keeps::Own };
-        exchange.set_stance(now, Stance { own: Scope::Of(devices[n], vec![]), keeps, sources: vec![] });
+        exchange
+            .set_stance(now, Stance { own: Scope::Of(devices[n], vec![]), keeps, sources: vec![] });
         let partners = if is_carrier { 0..clients } else { clients..clients + 1 };
         let terms = Terms { is_stirred: is_carrier, ..TERMS };
         exchange.set_partners(now, partners.map(|it| (contact(it), terms)).collect());
@@ -40,9 +42,12 @@ fn serve(clients: usize, one_way: Duration) -> Duration {
     let (mut flying, mut served) = (VecDeque::new(), 0);
     while served < clients && now - Time::default() < ms(600_000) {
         let mut stirred = BTreeSet::from([clients]);
-        while let Some((_, from, to, bytes)) = flying.pop_front_if(|it: &mut (Time, _, usize, Vec<u8>)| it.0 <= now) {
+        while let Some((_, from, to, bytes)) =
+            flying.pop_front_if(|it: &mut (Time, _, usize, Vec<u8>)| it.0 <= now)
+        {
             let (exchange, plan) = &mut all[to];
-            let deeds = exchange.handle(now, plan, contact(from), wire::decode(&bytes).unwrap()).deeds;
+            let deeds =
+                exchange.handle(now, plan, contact(from), wire::decode(&bytes).unwrap()).deeds;
             served += deeds.into_iter().filter(|it| plan.insert(it.clone())).count();
             stirred.insert(to);
         }
@@ -57,12 +62,11 @@ fn serve(clients: usize, one_way: Duration) -> Duration {
         }
         now = now + ms(10);
     }
-    dbg!(now);
     assert_eq!(served, clients, "some still lack their move");
     now - Time::default()
 }
 
-/// Each client costs about 560 bytes, which the budget gives in 45 ms.
+/// Each client costs about 700 bytes, which the budget gives in 56 ms.
 #[test]
 fn a_carrier_serves_thousands_of_far_clients_at_the_pace_of_its_budget() {
     let took = serve(3_000, ms(300));
