@@ -88,7 +88,9 @@ def fortnight(table: Table, muster: Path, periods: int, running: int) -> None:
         deputy, bob = (Device(peers, it, *via, "synthetic") for it in ("DEP", "BOB"))
         people = [Device(peers, f"P{n}", *via, "none") for n in range(running)]
         wait(lambda: any(it["phase"] == "live" for it in deputy.ask("status")["calls"]))
-        talk = subprocess.Popen(deputy.command("talk", "CMD", "--no-timeout"), stdout=subprocess.DEVNULL)
+        talk = subprocess.Popen(
+            deputy.command("talk", "CMD", "--no-timeout"), stdout=subprocess.DEVNULL
+        )
         peers.dying.callback(talk.wait)
         peers.callback(talk.kill)
         wait(lambda: len(bob.gaps) > 2)
