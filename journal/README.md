@@ -10,6 +10,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | --- | --- |
 | [The code against its sources](sources.md) | measured |
 | [A vote waits for those who drop out of it](a-vote-waits-for-the-absent.md) | decided |
+| [A bound on every loop](bounded-loops.md) | decided |
 | [Closing a call that can never vote again](closing.md) | decided |
 | [Who sends an entrant what it lacks](convoys-and-tails.md) | decided |
 | [A crowd that vanishes](crowds-that-vanish.md) | decided |
@@ -166,10 +167,13 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 
 | Entry | Status |
 | --- | --- |
+| [A count is of people, and not of heads](counting-by-name.md) | decided |
+| [An order's end is for good, and takes no room](ends-for-good.md) | decided |
 | [Finishing orders and the board](finishing-orders.md) | decided |
 | [Notes along a chain](notes-along-a-chain.md) | decided |
 | [One signed, acknowledged message](notes.md) | decided |
 | [Orders to everybody](orders.md) | decided |
+| [The rules of a stay](rules-of-a-stay.md) | decided |
 | [Every team on one board](the-board.md) | decided |
 | [The pace of notes](the-pace-of-notes.md) | decided |
 | [Who had a seat when a text was written](who-had-a-seat.md) | decided |
@@ -178,12 +182,14 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 
 | Entry | Status |
 | --- | --- |
+| [Changes get where they are needed, for a fortnight](changes-get-there.md) | decided |
 | [How a standing channel gets its one call](channels.md) | decided |
 | [Deputies change the plan in the field](deputies.md) | decided |
 | [Enrolment and revocation](enrolment.md) | decided |
 | [A device on many channels](many-channels.md) | decided |
 | [Ringing one person, with no directory](ringing.md) | decided |
 | [Rosters that read two ways](rosters-that-read-two-ways.md) | decided |
+| [What a period did ends with it](what-a-period-did.md) | decided |
 
 ## The page, the terminal and the commands
 
@@ -227,6 +233,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Damage to saved files](damage.md) | decided |
 | [What is on disk](disk.md) | decided |
 | [What a device keeps of a call that has ended](ended-calls.md) | decided |
+| [One way to save, answer and stop](one-way-to-save.md) | decided |
 | [Opening what 0.2.0 and 0.3.0 saved](second-upgrade.md) | decided |
 | [Opening what the first release saved](upgrade.md) | decided |
 | [Meeting another version](versions.md) | decided |
