@@ -83,7 +83,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A line of six stays in two calls](a-line-stays-apart.md) | open |
 | [A returner has missed a closing, and then a merge](closings-and-then-a-merge.md) | open |
 | [Not changed: a regrouper beside a relative that has cancelled its tickets needs a new one](regrouper-needs-a-ticket.md) | open |
-| [A peer spins between two branches](spin-between-branches.md) | open |
 | [Three calls that merge at once could leave somebody out](three-calls-merge-at-once.md) | partly fixed |
 | [A few decided for all at a merge](a-few-decided-for-all-at-a-merge.md) | fixed |
 | [A follower of a regroup could count twice](a-follower-counted-twice.md) | fixed |
@@ -131,6 +130,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Returners were told that a live call was cut off, or not there](returners-told-of-a-frozen-call.md) | fixed |
 | [A scout set out just after its quorum had gone](scout-without-a-quorum.md) | fixed |
 | [A frozen successor never found the sibling that knocked at it](sibling-knocked-in-vain.md) | fixed |
+| [A peer spins between two branches](spin-between-branches.md) | fixed |
 | [An old Regroup started a call, after the person's own call had come back](stale-regroup.md) | fixed |
 | [A straggler waited 15 s at a successor that was closed](stale-trail.md) | fixed |
 | [A successor ignored its original, and a ticket for it](strangers-who-can-prove-it.md) | fixed |
@@ -343,11 +343,10 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
-| [A reader is struck for a seat that it never took](reader-struck-for-an-unsaved-seat.md) | open |
-| [An alert missed a channel's old call, and nobody was told](alert-misses-an-old-call.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
 | [The end of a shift swallowed an alert, or a request to stop](acts-during-the-end-of-a-shift.md) | fixed |
+| [A plain alert bore the words of another call's](alert-bore-an-old-calls-words.md) | fixed |
 | [An alert took a position to a new call after `position off`](alert-copy-bore-a-position.md) | fixed |
 | [An alert reached nobody new once its sender was lost](alert-dies-with-its-sender.md) | fixed |
 | [An alert forgot a reader who dropped out](alert-forgets-a-reader.md) | fixed |
@@ -355,9 +354,12 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [An alert lived and died with a call on the screen](alert-goes-with-its-call.md) | fixed |
 | [An alert's marker went to 0°, 0° when its call ended](alert-jumped-on-the-map.md) | fixed |
 | [An alert left the map and the page with its call](alert-left-screens-with-its-call.md) | fixed |
+| [An alert missed somebody who was let in](alert-missed-somebody-let-in.md) | fixed |
+| [An alert missed a channel's old call, and nobody was told](alert-misses-an-old-call.md) | fixed |
 | [An alert mistook its copies](alert-mistook-its-copies.md) | fixed |
 | [An alert stayed with somebody who could not take it](alert-stays-with-a-leaver.md) | fixed |
 | [An alert's position was lost or misdated, and a map kept a cleared alert](alerts-position-lost-or-misdated.md) | fixed |
+| [A cancel after a hang-up told nobody](cancel-after-a-hang-up-told-nobody.md) | fixed |
 | [A cancelled alert kept standing for somebody who never had an earlier one](cancel-missed-a-latecomers-copy.md) | fixed |
 | [A cancel missed an alert that a disk had lost, or whose call had ended](cancel-missed-lost-and-ended.md) | fixed |
 | [A cancelled alert comes back with a holder who missed the cancel](cancel-misses-a-holder.md) | fixed |
@@ -365,18 +367,29 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A cancelled alert was raised at a reader who got it ahead of its cancel](cancelled-alert-ahead-of-its-cancel.md) | fixed |
 | [A cancelled alert came back, and stood for good](cancelled-alert-came-back.md) | fixed |
 | [A cancelled alert alarmed the next shift](cancelled-alert-outlived-its-cancel.md) | fixed |
+| [A cleared alert vanished again by itself](cleared-alert-vanished-again.md) | fixed |
+| [An order read `complete` while somebody had never had it](complete-with-somebody-missing.md) | fixed |
 | [Counts and roll calls forgot the dropped, and gave wrong ages](counts-forget-the-dropped.md) | fixed |
 | [Texts still went to old lists](dating-missed-cases.md) | fixed |
+| [A dead spot refused every text after the 39th](dead-spot-refused-the-fortieth-text.md) | fixed |
+| [A device held two stays, and lost texts](device-held-two-stays.md) | fixed |
+| [A doubted member's alert reached nobody](doubted-members-alert-dropped.md) | fixed |
 | [The page took an earlier alert as the receipt for a new one](earlier-alert-taken-for-a-receipt.md) | fixed |
 | [End shift deleted saved texts that the log lacked](end-shift-deleted-unlogged-texts.md) | fixed |
+| [A cancelled order came back, and old watches kept out every new one](ended-order-came-back.md) | fixed |
+| [A good ticket made a deaf newcomer, once its giver was forgotten](good-ticket-with-a-forgotten-giver.md) | fixed |
 | [gpsd was lost in silence](gpsd-lost-in-silence.md) | fixed |
 | [A text was overtaken on a holder's word](holder-waives-a-text.md) | fixed |
 | [A late text was listed last, if the call had moved](late-text-listed-last.md) | fixed |
 | [Somebody who had hung up was on every roll call as missing](leaver-listed-as-missing.md) | fixed |
+| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | fixed |
+| [A leaver read a text from a frozen call](leaver-read-a-text-from-a-frozen-call.md) | fixed |
+| [The death of an order's sender filled the Wi-Fi](lost-sender-started-a-storm.md) | fixed |
 | [A cancel on one channel took another channel's alert off the map](map-cancels-another-alert.md) | fixed |
 | [A restart or `position on` lost a cancel that waited for a map](map-missed-a-cancel.md) | fixed |
 | [A map's outage went unseen, and held back a later alert](map-outage-unseen.md) | fixed |
 | [The map was told old places as new, and not told at all](map-told-wrongly.md) | fixed |
+| [A cancel that named one call ended an alert in another](named-cancel-ended-another-alert.md) | fixed |
 | [A handset's new window did not raise the alert that its old one owed](newer-window-dropped-an-alert.md) | fixed |
 | [No screen could raise an alert without a seat, or knew that one was taken](no-alert-from-a-screen.md) | fixed |
 | [Notes were confirmed before that was true](notes-confirmed-too-soon.md) | fixed |
@@ -385,8 +398,10 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Notes were lost to make room, or with one damaged byte](notes-lost-to-room-or-damage.md) | fixed |
 | [The first mends of notes broke five things, and missed two](notes-mends-that-broke.md) | fixed |
 | [An old fix looked fresh on the map for 97 minutes](old-fix-stayed-fresh.md) | fixed |
+| [An order missed some whom it was for, or was answered unread](order-missed-whom-it-was-for.md) | fixed |
 | [A position that had reached nobody was not sent again](position-not-sent-on-return.md) | fixed |
 | [An urgent press stood twice, after its cancel, or not at all](presses-doubled-misplaced-and-missing.md) | fixed |
+| [A reader is struck for a seat that it never took](reader-struck-for-an-unsaved-seat.md) | fixed |
 | [An urgent press that was refused raised no alert](refused-urgent-raised-no-alert.md) | fixed |
 | [A roll call came back to its caller without its names](roll-call-came-back-without-names.md) | fixed |
 | [A new card, or a handset's removal, left a roll call that nobody could end](roll-call-outlived-its-caller.md) | fixed |
@@ -404,7 +419,9 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A text from a dead spot missed a newcomer, and its count was whole](text-missed-a-dropped-newcomer.md) | fixed |
 | [A sender on an old disk put its texts out of order](text-overtakes-after-an-old-disk.md) | fixed |
 | [A text that was sent again was shown after a later one](text-sent-again-was-overtaken.md) | fixed |
+| [Two roll calls of one caller stood](two-roll-calls-of-one-caller.md) | fixed |
 | [A hang-up or End shift did not say what had not left](unsent-notes-untold.md) | fixed |
+| [The upgrade from 0.7.0 stranded a text](upgrade-stranded-a-text.md) | fixed |
 | [A newcomer on a slow disk was not told of an urgent press](urgent-press-before-the-first-view.md) | fixed |
 | [An urgent press with no sound was lost to whoever missed its start](urgent-with-no-sound-missed.md) | fixed |
 | [An urgent press with no sound was logged, and reached nobody](urgent-with-no-sound.md) | fixed |
@@ -426,8 +443,11 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [`org backup` said "Saved", and had not](backup-not-saved.md) | fixed |
 | [A call opened unasked beside a guest whom another seeker had found](call-opened-beside-a-guest.md) | fixed |
 | [A callsign rang somebody who had it for a name](callsign-taken-for-a-name.md) | fixed |
+| [A card lost its rights without a word](card-lost-its-rights.md) | fixed |
 | [`init` could not mend a card with a bad sector](card-with-a-bad-sector.md) | fixed |
+| [A deputy's changes stop short, and it is not told who has them](changes-stop-short.md) | fixed |
 | [One who hung up out of range kept the channel shut](channel-shut-next-morning.md) | fixed |
+| [A closing leaves people on no channel](closing-strands-people.md) | fixed |
 | [After a crash, texts and urgent presses went to a dead rung call](commands-go-to-a-dead-rung-call.md) | fixed |
 | [Two offices that had declared channels equally often never agreed](declared-channels-tie.md) | fixed |
 | [A killed `org backup` left a draft that held the key](draft-with-the-key.md) | fixed |
@@ -437,13 +457,16 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A channel never opened again, if somebody came on as its last members hung up](ghost-of-a-channels-call.md) | fixed |
 | [A crowd that opened a channel was told that it was cut off](giving-way-taken-for-frozen.md) | fixed |
 | [A channel's guest who had regrouped stayed alone for good](guests-alone.md) | fixed |
+| [A kept division split as its new cards were handed out](kept-division-split.md) | fixed |
 | [Whoever hung up a rung call could go on leaving it long after](leaver-outlives-a-rung-call.md) | fixed |
 | [A new card did not take its holder off a channel](new-card-old-channel.md) | fixed |
 | [A device's next holder stayed out of the channels that the last had left](next-holder-left-out.md) | fixed |
 | [Fresh tablets that learnt the old notices froze a healthy call](notices-hold-up-votes.md) | fixed |
 | [A hang-up that was recorded late kept a device off its channel for 10 s](off-the-channel-after-a-late-leave.md) | fixed |
+| [The office forgot who has rights, who is owed a card, and its own channels](office-forgot-rights.md) | fixed |
 | [The office's commands misled](office-misled.md) | fixed |
 | [A shared file, a full list or a spoilt label lost a revocation](offices-lose-a-revocation.md) | fixed |
+| [`--only` leaves somebody on the channels of an old card](only-misses-an-old-card.md) | fixed |
 | [A request to open a call outlived a hang-up](open-outlives-hang-up.md) | fixed |
 | [`org revoke` wrote to a later release's home](org-in-a-later-home.md) | fixed |
 | [Pair again left a lost phone in the call](pair-again-leaves-the-lost-phone-in.md) | fixed |
@@ -458,10 +481,15 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Eight more rosters gave wrong cards in silence](rosters-misread-once-more.md) | fixed |
 | [Rosters misread in silence](rosters-misread.md) | fixed |
 | [A frozen rung call never ended, and kept its people busy](rung-call-never-ended.md) | fixed |
+| [A sheet dropped people and channels](sheet-dropped-people.md) | fixed |
+| [`org take` lost moves and revocations, and gave cards for the words of a channel](take-lost-and-invented.md) | fixed |
 | [Three words of a name rang nobody](three-words-ring-nobody.md) | fixed |
 | [A roster made two channels of one, in silence](twin-channels.md) | fixed |
 | [Two offices that wrote one file lost a revocation](two-offices-lost-a-revocation.md) | fixed |
 | [Card holders were called guests](unchecked-called-guest.md) | fixed |
+| [A status that could not be read gave a card](unread-status-gave-a-card.md) | fixed |
+| [`walk-in` shows no code the next morning](walk-in-shows-no-code.md) | fixed |
+| [A recorder follows a move, and a closing undoes a leave](who-follows-a-move.md) | fixed |
 
 ## The page, the terminal and the commands
 
@@ -548,6 +576,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [An RTP gateway went deaf, and reported no fault](multicast-gateway-goes-deaf.md) | fixed |
 | [A dead gateway's keyer unkeyed the next one](old-keyer-unkeys-a-new-gateway.md) | fixed |
 | [An old window of a handset took its turn back](older-window-took-a-handset-back.md) | fixed |
+| [An order was cut short, aired too late or never, or drowned talk](order-was-not-heard-whole.md) | fixed |
 | [Three small faults of the page](page-small-faults.md) | fixed |
 | [An alert button that was held during a stall raised nothing](pedal-held-through-a-stall.md) | fixed |
 | [A pedal lost its press, and an alert's button its alert](pedals-missed-their-acts.md) | fixed |
@@ -580,12 +609,15 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [The log named people who were never asked](approved-unasked.md) | fixed |
 | [Mending a name's capitals turned its past rows into a guest's](capitals-made-a-guest.md) | fixed |
 | [One damaged line of the log made a false row, and hid the rest](damaged-step-in-the-log.md) | fixed |
+| [Deputies' changes were logged twice, out of order, or not at all](deeds-had-no-key.md) | fixed |
 | [A log that was deleted beside a running peer looked damaged for good](deleted-log-looked-damaged.md) | fixed |
 | [A short stall made the form date others' talk too early](form-dates-talk-early.md) | fixed |
 | [The form listed a returner's first talk twice](form-doubles-a-returners-talk.md) | fixed |
 | [The ICS 309 dropped, doubled and moved rows](form-guesses-which-rows-are-one.md) | fixed |
 | [The form trusted the wrong copy](form-trusted-the-wrong-copy.md) | fixed |
 | [The form trusted clocks that it had not checked](form-trusts-unchecked-clocks.md) | fixed |
+| [Forms and exports left things out, and an audit passed a forgery](forms-and-exports-left-things-out.md) | fixed |
+| [Late rows passed for new, and misled the ICS 309](late-rows-passed-for-new.md) | fixed |
 | [The log was wrong where a call had moved, or news came late](log-across-relatives.md) | fixed |
 | [After a blackout, the log did not say where a call had gone](log-after-a-restart.md) | fixed |
 | [The log dated old news as new](log-dated-late-news.md) | fixed |
@@ -629,8 +661,10 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A peer did not start on a disk with no free inode](no-inode-for-the-socket.md) | fixed |
 | [Under Wine, a file that had been renamed was taken for moved](renamed-file-taken-for-moved-on-windows.md) | fixed |
 | [Views and recordings went into files that had been moved away](saves-into-a-moved-file.md) | fixed |
+| [What was shown or confirmed was not saved](shown-and-not-saved.md) | fixed |
 | [SIGTERM said that it had hung up, with the disk still behind](signal-outran-the-disk.md) | fixed |
 | [A stalled disk hung `leave` and `notice`](stalled-disk-hangs-commands.md) | fixed |
+| [A clean stop forgets a revocation](stop-forgets-a-deed.md) | fixed |
 | [Tickets kept version 5 beside wire 6](tickets-kept-their-version.md) | fixed |
 | [A crash hung up the call that the person had joined, and kept a call of one](two-calls-of-one-family.md) | fixed |
 | [One unreadable file stopped the peer](unreadable-file.md) | fixed |

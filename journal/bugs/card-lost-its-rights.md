@@ -1,6 +1,6 @@
 # A card lost its rights without a word
 
-Area: organisations. Status: fixed.
+Area: organisation. Status: fixed.
 
 **Found by** testers (models) who ran the office by the manual.
 

@@ -1,6 +1,6 @@
 # A kept division split as its new cards were handed out
 
-Area: organisations. Status: fixed.
+Area: organisation. Status: fixed.
 
 **Found by** a tester (a model) who ran a flood of two days by the manual.
 

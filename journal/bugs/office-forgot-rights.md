@@ -1,6 +1,6 @@
 # The office forgot who has rights, who is owed a card, and its own channels
 
-Area: organisations. Status: fixed.
+Area: organisation. Status: fixed.
 
 **Found by** testers (models) who ran the office by the manual.
 

@@ -1,6 +1,6 @@
 # A sheet dropped people and channels
 
-Area: organisations. Status: fixed.
+Area: organisation. Status: fixed.
 
 **Found by** a tester (a model) who compared sheets with the real forms.
 

@@ -1,6 +1,6 @@
 # `org take` lost moves and revocations, and gave cards for the words of a channel
 
-Area: organisations. Status: fixed.
+Area: organisation. Status: fixed.
 
 **Found by** testers (models) who ran the office by the manual.
 

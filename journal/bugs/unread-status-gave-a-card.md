@@ -1,6 +1,6 @@
 # A status that could not be read gave a card
 
-Area: organisations. Status: fixed.
+Area: organisation. Status: fixed.
 
 **Found by** testers (models) who ran the office by the manual.
 
