@@ -195,7 +195,7 @@ def expulsion_unseen(team: Team) -> None:
     team.whole("a call admits a newcomer", [*team.members, guest])
     team.air.split([*small, guest])
     team.whole("the majority drops the rest and goes on", large)
-    team.scene.expel(guest, large[:3])
+    team.scene.expel(guest, large)
     team.scene.soon("votes", "the majority can expel", lambda: large[0].last("poll")["carried"])
     time.sleep(1)
     team.air.split([guest])

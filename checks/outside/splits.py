@@ -26,7 +26,7 @@ def uneven_split(scene: Scene) -> None:
         scene.exits("commands", "Ctrl-C ends a peer within 3 s", leaver, 0, limit=3.5)
         how = leaver.last("ended").get("how")
         scene.claim("minority", "the minority records no leave", how == "left_unrecorded", how)
-        scene.expel(outcast, near[:4])
+        scene.expel(outcast, [*near, admitted])
         scene.soon("votes", "the majority can expel", lambda: near[0].last("poll")["carried"])
         time.sleep(0.5)
 

@@ -499,7 +499,7 @@ fn a_later_revocation_leaves_the_people_s_vote_in_the_log() {
     let [ann, bo, lou, cat] =
         enrolled([("Ann", "A1", ""), ("Bo", "B1", ""), ("Lou", "L1", ""), ("Cat", "C1", "")]);
     let (mut anns, ticket) = ann.call(&[]);
-    let (_bos, lous) = (bo.join(&ticket), lou.join(&ticket));
+    let (mut bos, lous) = (bo.join(&ticket), lou.join(&ticket));
     anns.view_of(&["Ann", "Bo", "Lou"]);
     drop(lous);
     anns.view_of(&["Ann", "Bo"]);
@@ -507,14 +507,16 @@ fn a_later_revocation_leaves_the_people_s_vote_in_the_log() {
     cat.ask(&["expel", "Lou"]);
     anns.next("poll");
     ann.ask(&["vote", "yes"]);
+    bos.next("poll");
+    bo.ask(&["vote", "yes"]);
     let row = || rows(&cat, &[]).into_iter().find(|row| row["event"] == "expelled");
-    assert_eq!(eventually(row)["approved_by"], json!(["Ann", "Cat"]));
+    assert_eq!(eventually(row)["approved_by"], json!(["Ann", "Bo", "Cat"]));
     let card = Home::peek_card(&lou.home).unwrap().unwrap();
     cat.ask(&["notice", &authority().revoke(card.credential()).text()]);
     let log = cat.home.join("log/00000001.jsonl");
     eventually(|| fs::read_to_string(&log).unwrap().contains(r#""entry":"revoked""#).then_some(()));
     let row = row().unwrap();
-    assert_eq!(json!([row["mark"], row["approved_by"]]), json!([null, ["Ann", "Cat"]]));
+    assert_eq!(json!([row["mark"], row["approved_by"]]), json!([null, ["Ann", "Bo", "Cat"]]));
 }
 
 #[test]

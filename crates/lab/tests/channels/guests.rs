@@ -293,7 +293,7 @@ fn nor_one_who_has_missed_a_recovery() {
 fn so_is_a_former_guest_who_never_hung_up() {
     let hears = |cut_after: &u64| {
         let mut site = shift(1);
-        invite(&mut site, 1, 5).make("5", "kill").advance(4_000);
+        invite(&mut site, 1, 5).make("5", "kill").advance(34_000);
         expel(&mut site, &[0, 1], 2);
         hang_up(hang_up(site.advance(1_000), 0), 1);
         gather(site.join_channel("3", MED, Alone), "2-4");

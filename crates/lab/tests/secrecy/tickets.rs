@@ -146,7 +146,7 @@ fn a_merge_leaves_out_whom_the_expelled_has_invited_on_the_other_side_and_nobody
         if !is_expelled_first {
             enter(&mut call, &ticket);
         }
-        for voter in 0..2 {
+        for voter in 0..3 {
             call.command(voter, |peer, now, id| peer.expel(now, id, subject)).unwrap();
         }
         if is_expelled_first {

@@ -40,7 +40,7 @@ fn a_recovery_gives_no_seat_to_somebody_whom_its_founder_knows_to_be_barred() {
     let mut call = call_by_hand(5);
     call.split(&["0-2", "3", "4"]).advance(3_000);
     move_to_expel(&mut call, 0, 4);
-    call.vote("1", true).within(500, |call| bars(call, 2, 4));
+    call.vote("1,2", true).within(500, |call| bars(call, 2, 4));
     call.command(3, |peer, now, id| peer.regroup(now, id)).unwrap();
     call.advance(500).make("0,1", "kill").command(2, |peer, now, id| peer.leave(now, id)).unwrap();
     let ticket = call.advance(1_000).heal().invite(3);

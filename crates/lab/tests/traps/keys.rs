@@ -189,7 +189,7 @@ fn frames_that_wait_for_a_key_are_not_multicast_to_somebody_who_is_barred_meanwh
     call.join("1-20", &ticket)
         .within(10_000, |call| (0..21).all(|it| call.members(it).len() == 21));
     move_to_expel(call.advance(1_000).split(&["0-10", "11-20"]).advance(4_000), 0, 20);
-    call.vote("1-5", true).within(1_000, |call| bars(call, 0, 20));
+    call.vote("1-10", true).within(1_000, |call| bars(call, 0, 20));
     for person in (11..=20).rev().cycle().skip(1).take(10) {
         call.advance(300).command(person, Peer::regroup).unwrap();
     }

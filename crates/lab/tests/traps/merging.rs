@@ -20,7 +20,7 @@ fn a_merge_gives_no_ticket_to_somebody_whom_the_winner_bars() {
     let mut call = call_by_hand(5);
     call.split(&["0-2", "3,4"]).advance(3_000);
     move_to_expel(&mut call, 0, 4);
-    call.vote("1", true).within(500, |call| bars(call, 0, 4));
+    call.vote("1,2", true).within(500, |call| bars(call, 0, 4));
     regroup(&mut call, &[3, 4]);
     call.becomes_call_of("3,4", 1_000).advance(1_000).heal();
 
@@ -78,7 +78,7 @@ fn a_bar_from_one_relative_holds_in_another_in_a_call_by_ticket() {
     let mut call = call_by_hand(5);
     call.split(&["0-2", "3,4"]).advance(3_000);
     move_to_expel(&mut call, 0, 4);
-    call.vote("1", true).within(500, |call| bars(call, 2, 4));
+    call.vote("1,2", true).within(500, |call| bars(call, 2, 4));
     regroup(&mut call, &[3, 4]);
     call.becomes_call_of("3,4", 1_000).advance(500).make("0,1", "kill");
     call.command(2, |peer, now, id| peer.leave(now, id)).unwrap();

@@ -72,7 +72,7 @@ fn a_minority_that_regrouped_with_an_expelled_member_rejoins_without_it() {
     let original = call.branch_ids(0);
     call.split(&["0-3", "4-6"]).advance(3_000);
     move_to_expel(&mut call, 0, 4);
-    call.vote("1,2", true).within(500, |call| bars(call, 0, 4));
+    call.vote("1-3", true).within(500, |call| bars(call, 0, 4));
     regroup(&mut call, &[4, 5, 6]);
     call.becomes_call_of("4-6", 1_000).advance(5_000);
 

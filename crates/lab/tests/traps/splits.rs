@@ -61,7 +61,7 @@ fn a_former_minority_stops_sending_to_one_who_was_expelled_meanwhile() {
     let mut call = call_by_hand(7);
     call.split(&["0-3", "4-6"]).advance(3_000);
     move_to_expel(&mut call, 0, 6);
-    call.vote("1,2", true).within(500, |call| bars(call, 0, 6));
+    call.vote("1-3", true).within(500, |call| bars(call, 0, 6));
     assert!(call.all_hear("4-6"));
 
     // The expelled member is told nothing, so it goes on listening and talking.

@@ -191,7 +191,7 @@ fn whoever_has_regrouped_alone_is_told_once_of_their_expulsion() {
     let mut call = call_of(4, 4);
     call.split(&["0-2", "3"]).advance(4_000).command(3, Peer::regroup).unwrap();
     move_to_expel(&mut call, 0, 3);
-    call.vote("1", true).advance(20_000).take_events();
+    call.vote("1,2", true).advance(20_000).take_events();
     let events = call.heal().advance(40_000).take_events();
     let told = events.iter().filter(|it| matches!(it, (3, Event::Refused(Refusal::Barred))));
     assert_eq!(told.count(), 1);

@@ -1,4 +1,4 @@
-//! An outage of a few seconds does not make fewer yeses do.
+//! An outage does not make fewer yeses do.
 
 use muster_lab::sim::Incident;
 use muster_node::Peer;
@@ -32,11 +32,19 @@ fn two_yeses_of_five_expel_nobody_while_the_undecided_are_away() {
     call.vote("3", true).becomes_call_of("0-3", 3_000);
 }
 
+/// Peer 0 asks again, and the other `yeses` agree.
+fn ask_again<'a>(call: &'a mut Incident, subject: usize, yeses: &str) -> &'a mut Incident {
+    move_to_expel(call, 0, subject);
+    call.vote(yeses, true).advance(1_000)
+}
+
 #[test]
-fn they_do_once_those_have_been_away_for_half_a_minute() {
+fn they_do_if_asked_again_once_those_have_been_away_for_half_a_minute() {
     let mut call = two_of_five();
-    assert_eq!(bars(call.advance(29_000)), 0);
-    assert_eq!(bars(call.advance(3_000)), 1);
+    move_to_expel(call.advance(28_000), 0, 4);
+    assert_eq!((polls(call.advance(60_000), 1)[0].yes, bars(&mut call)), (2, 0));
+    assert_eq!(bars(ask_again(&mut call, 4, "1")), 1);
+    assert!((0..4).all(|peer| polls(call.heal().advance(5_000), peer).is_empty()));
 }
 
 #[test]
@@ -58,8 +66,10 @@ fn two_absences_do_not_add_up() {
 fn a_restart_of_a_voter_makes_it_no_sooner() {
     for restarted in ["0", "1", "0,1,4"] {
         let mut call = two_of_five();
-        assert_eq!(bars(call.advance(1_000).restart(restarted, "intact").advance(27_000)), 0);
-        call.within(10_000, |call| bars(call) == 1);
+        assert_eq!(bars(call.advance(1_000).restart(restarted, "intact").advance(25_000)), 0);
+        move_to_expel(&mut call, 0, 4);
+        assert_eq!((polls(call.advance(12_000), 1)[0].yes, bars(&mut call)), (2, 0));
+        assert_eq!(bars(ask_again(&mut call, 4, "1")), 1);
     }
 }
 
@@ -69,7 +79,8 @@ fn half_expel_nobody_while_the_subject_is_away() {
     move_to_expel(&mut call, 0, 3);
     call.vote("1", true).advance(500).split(&["0-2", "3"]).advance(6_000);
     assert!(call.heal().advance(4_000).is_call_of("0-3"));
-    assert_eq!(bars(call.make("3", "kill").advance(35_000)), 1);
+    assert_eq!(bars(call.make("3", "kill").advance(35_000)), 0);
+    assert_eq!(bars(ask_again(&mut call, 3, "1")), 1);
 }
 
 #[test]
@@ -110,7 +121,7 @@ fn a_vote_outlasts_a_blackout_after_which_a_bare_majority_regroup() {
 fn three_yeses_of_seven_wait_for_those_who_have_yet_to_follow_a_regroup() {
     for back in [4, 5] {
         let mut call = regroup_after_a_blackout("1,2", back, 500);
-        assert_eq!(bars(call.advance(20_000)), 0, "among {back}");
-        call.within(20_000, |call| bars(call) == 1);
+        assert_eq!(bars(call.advance(40_000)), 0, "among {back}");
+        assert_eq!(bars(ask_again(&mut call, 6, "1,2")), 1, "among {back}");
     }
 }

@@ -141,7 +141,12 @@ fn the_yeses_count_in_a_regroup_that_most_have_followed() {
     call.vote("1,2", true).advance(500).split(&["0-2", "3", "4", "5"]).advance(4_000);
     (0..3).for_each(|peer| _ = call.advance(400).command(peer, Peer::regroup).unwrap());
     call.split(&["0-2,4", "3", "5"]).advance(4_000).command(4, Peer::regroup).unwrap();
-    assert_eq!(call.advance(10_000).status(4).unwrap().view.unwrap().barred.len(), 1);
+    let poll = &polls(call.advance(10_000), 4)[0];
+    assert_eq!((poll.yes, poll.needed), (3, 4));
+    assert_eq!(
+        call.vote("4", true).advance(1_000).status(4).unwrap().view.unwrap().barred.len(),
+        1
+    );
 }
 
 /// Three of six would expel peer 5. The other half has expelled peer 6, who is off, so its scouts wait for an answer.
