@@ -4,6 +4,7 @@
 //! business: a row is taken as true. `muster-model` checks every rule.
 //!
 //! A view's [`Lines`] say how each member has come, and a device's [`Trust`] reads them to tell who may hear it.
+//! An [`Electorate`] says whose answers count on a question to the people.
 //!
 //! A [`Book`] holds *grants*, *cuts* and *bars*, and any two books join into one. A [`Branch`] is what one branch has
 //! voted. Those types are generic over the ids, so that the model can search with small ones. The product keeps only
@@ -11,6 +12,7 @@
 
 mod book;
 mod branch;
+mod electorate;
 mod lines;
 mod merging;
 mod node;
@@ -18,6 +20,7 @@ mod trust;
 
 pub use book::{Bar, BarId, Book, Reading, Standing};
 pub use branch::Branch;
+pub use electorate::{Count, Electorate, Whereabouts};
 pub use lines::{DevicePrint, Line, Lines, Link, MAX_LINES, TicketPrint};
 pub use merging::{Meeting, Objection};
 pub use node::{Cards, Node, Stay, StayId};

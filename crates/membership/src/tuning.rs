@@ -77,7 +77,7 @@ pub const LINGER_FOR: Duration = ms(30_000);
 pub const LEAVE_FOR: Duration = ms(2 * 3_600_000);
 /// How long the people have to answer a question.
 pub const POLL_LIFE: Duration = ms(300_000);
-/// How long somebody who has dropped out of a question without answering still counts as a seat.
+/// For how long after somebody has dropped out a new question is put to them too.
 pub const AWAITED_FOR: Duration = ms(30_000);
 /// How often a member repeats its answer, for those who missed it or came later.
 pub const POLL_REPEAT: Duration = ms(1_500);

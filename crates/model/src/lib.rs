@@ -11,6 +11,7 @@
 //! [`Pipeline::check`] does the same for votes ahead, which span several views.
 //! [`standing`] checks who may be in a call, across its branches, and [`lines`] who hears whom there.
 //! [`stays`] checks who gets a text.
+//! [`votes`] checks how many yeses a question to the people takes.
 
 #![cfg(feature = "sabotage")]
 
@@ -21,6 +22,7 @@ mod search;
 pub mod standing;
 mod state;
 pub mod stays;
+pub mod votes;
 
 pub use ahead::{Findings, Flaw, Pipeline};
 pub use search::Report;

@@ -1,5 +1,6 @@
 //! Each person has one answer to a question, and a question has one end.
 
+mod electorates;
 mod leavers;
 mod merges;
 mod outages;

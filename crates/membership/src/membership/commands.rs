@@ -120,7 +120,7 @@ impl Membership {
         }
     }
 
-    /// Asks the people to expel `subject`, and says yes.
+    /// Asks the people to expel `subject`, and says yes. To ask again leaves out those who have long been away.
     pub fn expel(&mut self, now: Time, subject: DeviceId) -> Result<PollId, CommandError> {
         self.expel_as(now, subject, None)
     }
@@ -145,6 +145,7 @@ impl Membership {
         } else if seat.is_some() && view.seats.len() == 2 {
             return Err(CommandError::TooSmallToExpel);
         }
+        self.polls.withdraw(now, &view, &subject, &self.me.0);
         let moved = self.move_to_expel(now, subject, name.clone(), self.revoked(&subject));
         moved.inspect(|id| self.polls.insist(now, *id))
     }

@@ -153,8 +153,7 @@ impl Membership {
         let is_open = view.seat(member).is_some_and(|seat| seat.since <= standing.view)
             && self.open_poll(now, question, standing.left);
         if is_open && *member != question.subject && !self.shuts_out(member) {
-            let is_listed = |it: &DeviceId| view.seat(it).is_some() || view.dropped(it);
-            self.polls.note_asking(question.id, standing.asking.only(is_listed));
+            self.polls.note_asking(question.id, standing.asking);
         }
         is_open
     }
@@ -314,10 +313,19 @@ impl Membership {
             members.map(|it| it.device).partition(|it| self.is_in_good_standing(it));
         // On a channel, the barred can open a call and invite as many as they like.
         guests.retain(|it| view.charter.channel.is_some() && self.has_shown_no_card(it));
-        let PollNews { changed, pardoned, repeats } =
+        let PollNews { changed, pardoned, lost, repeats } =
             self.polls.update(now, view, &self.me.0, [&shut_out, &guests]);
         self.barring.pardoned.extend(pardoned);
         self.ask_if_lost(now, net, view);
+        for question in lost {
+            // In a large call many may have seen an old one lost, and the leader tells the rest.
+            let tells_all =
+                view.seats.len() <= FEW || self.polls.long_lost_at(now, question.id).is_none();
+            let told = self.others_in_touch().filter(|it| tells_all || it.device == view.leader);
+            for voice in Vec::from_iter(told.map(|it| it.voice)) {
+                self.tell_of_loss(now, net, &question, voice);
+            }
+        }
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
         if self.holds_the_tally(view) && (!repeats.is_empty() || now >= self.recall.hands_back_at) {
             self.hand_answers_back(now, net, view);

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Digest, Time, ms};
+use muster_base::{DeviceId, Digest, Time};
 use muster_consensus::{Change, Mandate, Parting, Question, Step};
 use muster_keys::Holder;
 use muster_net::Net;
@@ -19,15 +19,13 @@ use muster_net::Net;
 use super::Membership;
 use crate::limits::MAX_POLLS;
 use crate::message::Message;
-use crate::polls::{Asked, is_done};
+use crate::polls::{Asked, Asking, is_done};
 use crate::record::Expulsions;
 use crate::tuning::{GUEST_LIFE, POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
-use crate::{Motion, Poll, PollId, SeatKey, View, ViewNumber};
+use crate::{Motion, Poll, PollId, SeatKey, View};
 
 /// How often a peer that has its seat asks about the votes that it recalls, before it forgets them.
 const TRIES: u32 = 10;
-/// For so long after it has seated somebody, a call may be in the middle of a merge.
-const SETTLES_IN: Duration = ms(5_000);
 
 /// The votes that were open before this life in the call began.
 #[derive(Default)]
@@ -43,12 +41,8 @@ pub(super) struct Recall {
     strangers: Vec<DeviceId>,
     /// Those of them who ran until then, and so would have seen a vote lapse.
     survivors: Vec<DeviceId>,
-    /// The answers that we have brought along, each with [`Asked::among`], until enough members are here.
-    brought: Vec<(PollId, bool, usize)>,
     /// The questions about newcomers that a recovery has cut short, and until when their knocks here are that try.
     newcomers: (Vec<Poll>, Time),
-    /// The last view that gave a seat, and since when we have waited in it to give those.
-    grown: (Option<ViewNumber>, Time),
     /// Who recalls each in each view, as far as they have told us, and whether they could still say yes.
     recalled_by: BTreeMap<(PollId, Digest), BTreeMap<DeviceId, bool>>,
     tries: u32,
@@ -79,7 +73,8 @@ impl Recall {
 
 impl Membership {
     /// Takes up what the record says of `view`, its newest.
-    pub(super) fn recall_expulsions(&mut self, view: &View) {
+    pub(super) fn recall_expulsions(&mut self, now: Time, view: &View) {
+        self.polls.restore(now, view, &self.notes.bygones);
         let Expulsions { asked, decided } = self.notes.expulsions.clone();
         // A record from before homes of format 8 has these alone.
         let of_people = asked.iter().filter(|(question, _)| !question.upholds()).cloned();
@@ -97,6 +92,7 @@ impl Membership {
     /// Gives again the answers to expulsions that are still open in the call that we come from.
     pub fn answer_again(&mut self, now: Time, earlier: &Self) {
         let Some(view) = earlier.view() else { return };
+        self.inherit_polls(now, earlier, view);
         let mut asked = earlier.open_expulsions(view);
         asked.retain(|(question, _)| !self.may_have_ended(question.id, earlier));
         self.recall = Recall::new(asked, view);
@@ -130,15 +126,20 @@ impl Membership {
         }
         for (question, answer) in earlier.polls.open_expulsions(&self.me.0) {
             let left = earlier.polls.time_left(now, question.id, view);
-            let waits = earlier.recall.brought.iter().any(|(id, ..)| *id == question.id);
-            if (answer.is_some() || waits)
+            if let Some(yes) = answer
                 && (!follows || question.upholds())
                 && !self.may_have_ended(question.id, earlier)
                 && self.take_up(now, &question, left)
             {
-                self.recall.brought.extend(answer.map(|yes| (question.id, yes, view.seats.len())));
+                // An error only says that we have answered here before.
+                _ = self.answer_poll(question.id, yes);
             }
         }
+    }
+
+    fn inherit_polls(&mut self, now: Time, earlier: &Self, view: &View) {
+        let ours = self.view().cloned();
+        self.polls.inherit(now, &earlier.polls, view, ours.as_deref());
     }
 
     /// Whether a `rump` has taken this question away from people who are here, and nobody could tell us of its end.
@@ -158,41 +159,26 @@ impl Membership {
         both.is_some_and(|(view, (_, at))| view.seats.iter().any(|it| it.since <= at.number))
     }
 
-    /// A move must not make fewer yeses do. So answers count again at once only in a list that needs as many as
-    /// the one that they were given in. A shorter one must hold most of that, and have stopped growing.
-    fn give_brought_answers(&mut self, now: Time, view: &View) {
-        if self.recall.brought.is_empty() {
-            return;
-        }
-        let newest = view.seats.iter().map(|it| it.since).max();
-        if std::mem::replace(&mut self.recall.grown.0, newest) != newest {
-            self.recall.grown.1 = now;
-        }
-        let is_settled = now - self.recall.grown.1 >= SETTLES_IN;
-        let due = self.recall.brought.extract_if(.., |(id, _, among)| {
-            let has_most = 2 * view.seats.len() > *among
-                && (view.course.rump.lacks == 0 || self.polls.was_put_in(*id, self.branch_id));
-            2 * view.majority() > *among || has_most && is_settled
-        });
-        for (id, yes, _) in Vec::from_iter(due) {
+    /// Takes up each question that a recovery has cut short, once its newcomer has knocked here.
+    fn answer_about_newcomers(&mut self, now: Time) {
+        let (mut newcomers, until) = std::mem::take(&mut self.recall.newcomers);
+        newcomers.retain(|Poll { subject, name, mine, away, .. }| {
+            let Some(id) = self.polls.admitting(subject, name).filter(|_| now < until) else {
+                return now < until;
+            };
+            let mut asking = Asking::default();
+            asking.electorate.asked.extend(away.iter().map(|it| it.0));
+            self.polls.note_asking(id, asking);
             // An error only says that we have answered here before.
-            _ = self.answer_poll(id, yes);
-        }
+            _ = mine.map(|yes| self.answer_poll(id, yes));
+            false
+        });
+        self.recall.newcomers = (newcomers, until);
     }
 
     pub(super) fn pursue_recall(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         self.tend_shelf(now, net, view);
-        let (newcomers, until) = &mut self.recall.newcomers;
-        newcomers.retain(|_| now < *until);
-        for Poll { subject, name, mine, needed, .. } in newcomers {
-            let answer =
-                self.polls.admitting(subject, name).and_then(|id| Some((id, mine.take()?)));
-            // The shortest list that needs as many.
-            self.recall.brought.extend(answer.map(|(id, yes)| (id, yes, 2 * *needed - 2)));
-        }
-        // A later question can have the id of one that is over.
-        self.recall.brought.retain(|(id, ..)| self.polls.unanswered(*id, &self.me.0).is_some());
-        self.give_brought_answers(now, view);
+        self.answer_about_newcomers(now);
         let recall = &mut self.recall;
         recall.asked.retain(|(question, _)| {
             !self.polls.has_failed(question.id) && !view.barred.contains(&question.subject)

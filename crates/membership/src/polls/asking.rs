@@ -1,8 +1,7 @@
 //! What lasts of a vote when its signed answers do not.
 
-use std::collections::BTreeSet;
-
 use muster_base::{BranchId, DeviceId};
+use muster_book::Electorate;
 use muster_consensus::Question;
 use serde::{Deserialize, Serialize};
 
@@ -28,24 +27,13 @@ impl Occasion {
 pub(crate) struct Asking {
     /// The earliest, if several have asked at once.
     pub occasion: Option<Occasion>,
-    /// Who has said no.
-    pub noes: BTreeSet<DeviceId>,
-    /// Who else has dropped out since it was put.
-    pub awaited: BTreeSet<DeviceId>,
+    pub electorate: Electorate<DeviceId>,
 }
 
 impl Asking {
     pub fn merge(&mut self, other: Self) {
         self.occasion = self.occasion.into_iter().chain(other.occasion).min();
-        self.noes.extend(other.noes);
-        self.awaited.extend(other.awaited);
-    }
-
-    /// With only the names that pass `test`.
-    pub fn only(mut self, test: impl Fn(&DeviceId) -> bool) -> Self {
-        self.noes.retain(&test);
-        self.awaited.retain(&test);
-        self
+        self.electorate.merge(other.electorate);
     }
 }
 
@@ -62,8 +50,7 @@ pub(crate) struct Asked {
 impl Asked {
     /// As it leaves `view`, by a restart or a move. Those who were asked there may not all come along.
     pub fn leaving(mut self, view: &View) -> Self {
-        let asked = view.seats.iter().map(|it| it.device);
-        self.asking.awaited.extend(asked.filter(|it| *it != self.question.subject));
+        self.asking.electorate.asked.extend(view.seats.iter().map(|it| it.device));
         self
     }
 }

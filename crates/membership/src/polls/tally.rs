@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Signature, Time};
-use muster_consensus::{MAX_BARRED, Question};
+use muster_book::{Count, Electorate};
+use muster_consensus::{Cause, MAX_BARRED, Question};
 
-use super::absences::Absences;
+use super::absences::whereabouts;
 use super::{Asked, Asking};
 use crate::tuning::{GUEST_LIFE, POLL_LIFE};
-use crate::{Motion, Poll, SeatIndex, View, ViewNumber};
+use crate::{Motion, Name, Poll, SeatIndex, View, ViewNumber};
 
 /// A yes or a no, and its signature.
 pub(crate) type Opinion = (bool, Signature);
@@ -33,6 +34,8 @@ pub(super) struct PollTally {
     pub asked_at: Time,
     /// A closed poll is remembered for a while, so that a late answer does not open it again.
     pub closed: Option<(Time, bool)>,
+    /// See [`Self::end_early`]. It holds until the others have been told.
+    pub has_ended_early: bool,
     /// See [`super::Polls::insist`].
     pub insisted_at: Option<Time>,
     pub condemnation: Condemnation,
@@ -45,9 +48,6 @@ pub(super) struct PollTally {
     pub most_asked: usize,
     /// All who have been asked, each with the view that gave it the last seat that we have followed.
     pub were_asked: BTreeMap<DeviceId, ViewNumber>,
-    /// Whether the subject has had a seat meanwhile.
-    subject_sat: bool,
-    absences: Absences,
     /// The people have just refused a bar, and the cards that would make that count may be on their way.
     pub awaits_cards: bool,
     /// If this question about a bar has failed, that is only since a call of two expels nobody.
@@ -81,6 +81,7 @@ impl PollTally {
             lapses_at: now + POLL_LIFE,
             asked_at: now,
             closed: None,
+            has_ended_early: false,
             insisted_at: None,
             condemnation: Condemnation::None,
             condemned_at: now,
@@ -88,8 +89,6 @@ impl PollTally {
             is_provisional: false,
             most_asked: 0,
             were_asked: BTreeMap::new(),
-            subject_sat: false,
-            absences: Absences::default(),
             awaits_cards: false,
             lacked_voters: false,
             repeated_at: None,
@@ -111,6 +110,18 @@ impl PollTally {
             let (yes, signature) = self.answers.get(&seat.device)?;
             (*yes == answer).then_some((index, *signature))
         })
+    }
+
+    /// Closes it as lost, for a reason that the others cannot see in its answers.
+    pub fn end_early(&mut self, at: Time) {
+        (self.closed, self.has_ended_early) = (Some((at, false)), true);
+    }
+
+    /// When a person's question about an expulsion failed, unless its time just ran out.
+    pub fn lost_at(&self) -> Option<Time> {
+        let is_persons = self.question.motion == Motion::Expel && !self.question.upholds();
+        let (at, carried) = self.closed.filter(|_| is_persons)?;
+        (!carried && at < self.lapses_at).then_some(at)
     }
 
     pub fn withdraw_condemnation(&mut self, to: Condemnation) {
@@ -138,35 +149,29 @@ impl PollTally {
         self.closed.is_none() && self.question.motion == Motion::Expel && !self.question.upholds()
     }
 
-    /// All that we know of it by name.
+    /// What `view` does not show of it. Members speak for themselves.
     pub fn asking(&self, view: &View) -> Asking {
-        let mut asking = self.asking.clone();
-        asking.noes.extend(self.answers.iter().filter(|(_, (yes, _))| !yes).map(|it| it.0));
-        let sat = self.were_asked.keys().chain(self.subject_sat.then_some(&self.question.subject));
-        asking.awaited.extend(sat.filter(|it| view.seat(it).is_none()));
-        asking.awaited.retain(|it| view.dropped(it) && !asking.noes.contains(it));
-        asking
+        let electorate = self.asking.electorate.only(|it| view.seat(it).is_none());
+        Asking { electorate, ..self.asking }
     }
 
     pub fn to_save(&self, view: &View, me: &DeviceId) -> Asked {
-        let (question, asking) = (self.question.clone(), self.asking(view));
+        let (question, mut asking) = (self.question.clone(), self.asking(view));
+        asking.electorate.noes.clone_from(&self.asking.electorate.noes);
         Asked { question, asking, ours: self.answer_of(me), among: view.seats.len() }
     }
 
-    /// Those who have dropped out and still count as seats, so that no outage makes fewer yeses do:
-    /// whoever has said no, and for a while whoever has given no answer.
-    fn away(&self, view: &View) -> Vec<DeviceId> {
-        if self.guards_a_bar() {
-            return Vec::new();
-        }
-        let Asking { noes, mut awaited, .. } = self.asking(view);
-        awaited.retain(|it| !self.answers.contains_key(it) && !self.absences.is_long(view, it));
-        noes.union(&awaited).copied().filter(|it| view.dropped(it)).collect()
+    /// Nobody is awaited once the people have decided, or the organisation has.
+    pub fn count(&self, view: &View) -> Count<DeviceId> {
+        let is_decided = self.stands() || self.question.cause == Cause::Notice;
+        let electorate = if is_decided { &Electorate::default() } else { &self.asking.electorate };
+        let (seats, find) = (view.seats.iter().map(|it| it.device), |it: &_| whereabouts(view, it));
+        electorate.count(&self.question.subject, seats, find, |it| self.answer_of(it))
     }
 
     /// How many yeses carry it.
     pub fn needed(&self, view: &View) -> usize {
-        (view.seats.len() + self.away(view).len()) / 2 + 1
+        self.count(view).needed
     }
 
     /// The people's decision stands for as long as something holds it up.
@@ -184,10 +189,15 @@ impl PollTally {
         view.seats.iter().map(|seat| seat.device).filter(|it| *it != self.question.subject)
     }
 
-    /// Notes who is asked in `view`, and who is away.
-    pub fn follow(&mut self, now: Time, view: &View) {
-        self.subject_sat |= view.seat(&self.question.subject).is_some();
-        self.absences.time(now, view, self.asking(view).awaited.into_iter());
+    /// Notes who is asked in `view`, and who is `awaited` there. Devices put their own questions again
+    /// and again, so those await nobody else but the noes.
+    pub fn follow(&mut self, view: &View, awaited: &[DeviceId]) {
+        let electorate = &mut self.asking.electorate;
+        if self.question.upholds() {
+            electorate.asked.clear();
+        }
+        let members = view.seats.iter().map(|it| it.device).chain(awaited.iter().copied());
+        electorate.follow(members, |it| whereabouts(view, it));
         self.most_asked = self.most_asked.max(self.asked(view).count());
         let asked = view.seats.iter().filter(|seat| seat.device != self.question.subject);
         for seat in asked {
@@ -245,17 +255,16 @@ impl PollTally {
 
     fn is_defeated(&self, view: &View, shut_out: &[DeviceId]) -> bool {
         match self.objections(view, &[]) {
-            0 => {
-                self.asked(view).count() < view.majority()
-                    && view.absent.iter().all(|gone| !gone.dropped)
-            }
-            _ if self.guards_a_bar() => {
+            1.. if self.guards_a_bar() => {
                 self.said(view, true).count() < view.majority() && self.is_refused(view, shut_out)
             }
-            noes => {
-                let awaited = self.asking(view).awaited;
-                let away = awaited.iter().filter(|it| **it != self.question.subject).count();
-                2 * (self.asked(view).count() - noes + away) <= view.seats.len() + away
+            _ if !(self.guards_a_bar() || self.asking.electorate.noes.is_empty()) => {
+                self.count(view).is_lost
+            }
+            _ => {
+                self.asked(view).count() < view.majority()
+                    && view.absent.iter().all(|gone| !gone.dropped)
+                    && self.count(view).is_lost
             }
         }
     }
@@ -270,7 +279,13 @@ impl PollTally {
 
     pub fn report(&self, view: &View, me: &DeviceId) -> Poll {
         let Question { id, motion, subject, name, .. } = self.question.clone();
-        let away = self.away(view).into_iter();
+        let Count { needed, away, .. } = self.count(view);
+        let named = |device: DeviceId| {
+            let absent = view.absentee(&device).map(|it| &it.name);
+            let elsewhere = view.elsewhere.iter().find(|it| it.stay.device == device);
+            let name = absent.or(elsewhere.map(|it| &it.name)).cloned();
+            (device, name.unwrap_or_else(|| unnamed(&device)))
+        };
         Poll {
             id,
             motion,
@@ -278,12 +293,17 @@ impl PollTally {
             name,
             yes: self.said(view, true).count(),
             no: self.said(view, false).count(),
-            needed: self.needed(view),
-            away: away.filter_map(|it| Some((it, view.absentee(&it)?.name.clone()))).collect(),
+            needed,
+            away: away.into_iter().map(named).collect(),
             mine: self.answer_of(me),
             outcome: self.closed.map(|(_, carried)| carried),
         }
     }
+}
+
+/// What stands for the name of a `device` that nobody lists.
+pub(crate) fn unnamed(device: &DeviceId) -> Name {
+    format!("{device:.8}").parse().expect("hex is a name")
 }
 
 /// Whether `view` has done what `question` asks.

@@ -11,6 +11,7 @@ use muster_base::{BranchId, DeviceId, Time};
 use muster_consensus::{Act, MAX_BARRED};
 
 use super::Membership;
+use crate::polls::unnamed;
 use crate::record::{ChannelBars, Memento, Remembered};
 use crate::tuning::MOVE_AGAIN;
 use crate::{Motion, Poll, View};
@@ -126,10 +127,9 @@ impl Membership {
         std::mem::take(&mut self.barring.pardoned)
     }
 
-    /// Whether our person has lately said yes to expelling `device`, or has let that vote win.
+    /// Whether our person has lately said yes to expelling `device`.
     pub fn has_gone_along(&self, device: &DeviceId) -> bool {
-        let are_few = self.view().is_some_and(|it| it.course.rump.has_barred(device));
-        self.polls.has_gone_along(device, &self.me.0, are_few) || self.recall.would_expel(device)
+        self.polls.has_gone_along(device, &self.me.0) || self.recall.would_expel(device)
     }
 
     /// Whether this device answers that question without asking its person.
@@ -279,7 +279,7 @@ impl Membership {
         let listed = seat.or(view.absentee(&device).map(|gone| &gone.name));
         let missed = self.remembered(|it| &it.missed).iter().rfind(|it| it.0 == device);
         let name = listed.or(missed.map(|(_, name)| name)).cloned();
-        let name = name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
+        let name = name.unwrap_or_else(|| unnamed(&device));
         let is_hearsay =
             self.remembered(|it| &it.hearsay).contains(&device) && !self.revoked(&device);
         if !is_hearsay || self.polls.would_expel(&device, &self.me.0) {

@@ -51,6 +51,7 @@ impl Membership {
     /// nothing, and outlast their end there.
     pub(in crate::membership) fn put_aside(&mut self, now: Time, parent: &Self) {
         let Some(view) = parent.view() else { return };
+        self.inherit_polls(now, parent, view);
         self.recall = Recall::new(parent.open_expulsions(view), view);
         self.shelve(parent.all_asked().into_iter().map(|it| it.leaving(view)).collect());
         self.note_lapses(now, parent);
@@ -85,21 +86,17 @@ impl Membership {
     /// The votes that are open here, or may be.
     pub(super) fn all_asked(&self) -> Vec<Asked> {
         let open = self.view().into_iter().flat_map(|view| self.polls.asked(view, &self.me.0));
-        let open =
-            open.map(|vote| match self.recall.brought.iter().find(|it| it.0 == vote.question.id) {
-                Some(&(_, yes, among)) if vote.ours.is_none() => {
-                    Asked { ours: Some(yes), among, ..vote }
-                }
-                _ => vote,
-            });
         self.recall.shelf.votes.iter().cloned().chain(open).collect()
     }
 
     /// Takes a vote that has turned out to be open off the shelf.
     pub(super) fn unshelve(&mut self, id: PollId) {
-        for vote in self.recall.shelf.votes.extract_if(.., |it| it.question.id == id) {
+        for vote in
+            Vec::from_iter(self.recall.shelf.votes.extract_if(.., |it| it.question.id == id))
+        {
             self.polls.note_asking(id, vote.asking);
-            self.recall.brought.extend(vote.ours.map(|yes| (id, yes, vote.among)));
+            // An error only says that we have answered here before.
+            _ = vote.ours.map(|yes| self.answer_poll(id, yes));
         }
     }
 
@@ -158,6 +155,11 @@ impl Membership {
         if self.notes.asked != asked {
             self.notes.asked.clone_from(&asked);
             self.save(RecordItem::Asked(asked), None);
+        }
+        let bygones = self.polls.bygones();
+        if self.notes.bygones != bygones {
+            self.notes.bygones.clone_from(&bygones);
+            self.save(RecordItem::Bygones(bygones), None);
         }
     }
 }
