@@ -13,3 +13,5 @@ Area: membership. Status: fixed.
 **Tests.** The first four of `crates/lab/tests/secrecy/answers/electorates.rs`.
 
 **Cost.** For 30 s after a drop, a new question needs as many yeses as before it.
+
+**Also mended by it.** Another tester (a model) had a newcomer admitted over two dropped noes by a recovery (`the_noes_to_a_newcomer_count_through_a_recovery`), and a dropped no forgotten after 30 s where few members held it.

@@ -1,5 +1,7 @@
 //! How each device on a branch's lists has come, and which tickets the branch has closed. It is part of the view.
 
+use std::collections::BTreeSet;
+
 use muster_base::DeviceId;
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +78,11 @@ impl Link {
     /// An invitation by `host`.
     pub fn new(ticket: TicketPrint, host: Option<DevicePrint>) -> Self {
         Self { ticket, host, skips: None }
+    }
+
+    /// Its host, unless it is an assignment.
+    pub fn inviter(&self) -> Option<DevicePrint> {
+        self.host.filter(|_| self.assignment().is_none())
     }
 
     /// The deputy and the period, if it is no invitation but an assignment. Four zeros stand for a ticket then.
@@ -233,6 +240,11 @@ impl Lines {
     /// Every line, in order of device.
     pub fn rows(&self) -> &[(DevicePrint, Line)] {
         &self.rows
+    }
+
+    /// Whoever any of them names as a host.
+    pub fn inviters(&self) -> BTreeSet<DevicePrint> {
+        self.rows.iter().flat_map(|(_, line)| line.links()).filter_map(Link::inviter).collect()
     }
 
     /// The same with other [`Self::rows`].

@@ -31,6 +31,9 @@ pub struct Reader {
     pub me: Option<DevicePrint>,
     /// Their guests are doubted.
     pub barred: BTreeSet<DevicePrint>,
+    /// So are those of these hosts, who are out of their organisation. But they may never have been in this call,
+    /// so that says nothing against any other line.
+    pub out: BTreeSet<DevicePrint>,
     /// A line with no link is good, as a card is on a channel.
     pub by_card: bool,
     /// But not that of these, which an older release had found to be guests of the barred.
@@ -127,7 +130,8 @@ impl Verdicts<'_> {
     }
 
     fn leads_home(&self, device: DevicePrint, line: &[Link]) -> bool {
-        if !self.is_wary()
+        if !(self.is_wary()
+            || line.iter().filter_map(Link::inviter).any(|it| self.reader.out.contains(&it)))
             || Some(device) == self.reader.me
             || self.knows(device, line)
             || self.has_come_again(device, line)
@@ -146,7 +150,9 @@ impl Verdicts<'_> {
     }
 
     fn host_in_good_standing(&self, guest: DevicePrint, link: &Link) -> Option<DevicePrint> {
-        let is_barred = |host: &_| *host != guest && self.reader.barred.contains(host);
+        let is_barred = |host: &_| {
+            *host != guest && (self.reader.barred.contains(host) || self.reader.out.contains(host))
+        };
         link.host.filter(|it| !is_barred(it) && link.hides_none_of(self.bars))
     }
 

@@ -192,6 +192,8 @@ pub enum Act {
         /// The one that they share.
         beside: DeviceId,
     },
+    /// Close a ticket that is not open here: its signer has given it out in a relative, and is about to cancel.
+    CloseGiven(DeviceId),
 }
 
 impl Act {
@@ -234,6 +236,7 @@ impl SignedAct {
                     && !view.tickets.contains(&ticket)
                     && view.tickets.len() < MAX_TICKETS
             }
+            Act::CloseGiven(ticket) => view.is_unaware_of(&ticket),
             Act::LetIn(guest, link) => view.may_let_in(&self.device, &guest, link),
             Act::Head(basis, heading) => {
                 (view.course.since..=view.number).contains(&basis)

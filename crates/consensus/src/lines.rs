@@ -35,6 +35,11 @@ impl View {
             && self.lines.closed().is_empty()
     }
 
+    /// Whether `ticket` is neither open nor closed here.
+    pub fn is_unaware_of(&self, ticket: &DeviceId) -> bool {
+        !(self.tickets.contains(ticket) || self.lines.closed().contains(&ticket.into()))
+    }
+
     /// Whether `request` rests on a card.
     pub fn takes_card(&self, request: &Request) -> bool {
         request.pass.is_some() && self.charter.channel.is_some()
@@ -95,6 +100,11 @@ impl Content {
     pub(crate) fn close_tickets(&mut self, is_cancel: bool) {
         let open = std::mem::take(&mut self.tickets);
         Arc::make_mut(&mut self.lines).close(open.iter().map(Into::into), is_cancel, self.number.0);
+    }
+
+    /// Closes a relative's `ticket`. The next cancel then covers it.
+    pub(crate) fn close_given(&mut self, ticket: &DeviceId) {
+        Arc::make_mut(&mut self.lines).close([ticket.into()], false, self.number.0);
     }
 
     /// Notes that the seat of `device` rests on `pass`, so that each member can tell when a deputy's has ended.

@@ -236,6 +236,7 @@ impl Change {
                         next.tickets.insert(1, ticket)
                     }
                     Act::OpenTicket { .. } => {}
+                    Act::CloseGiven(ticket) => next.close_given(&ticket),
                     Act::LetIn(guest, link) => next.let_in(&guest, link),
                     Act::Leave { .. } | Act::CancelTickets(_) | Act::CloseTickets(_) => {}
                 }

@@ -6,10 +6,11 @@
 mod forgotten;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Name, Time, ms};
-use muster_book::{Reader, Trust};
+use muster_book::{Comer, DevicePrint, Link, Reader, Trust};
 
 use crate::{Memento, Remembered, View};
 
@@ -20,6 +21,10 @@ const ASKS_FOR: Duration = ms(300_000);
 pub(crate) struct Doubts {
     /// Of the newest view's members, and its latest leavers.
     doubted: BTreeSet<DeviceId>,
+    /// The view that we last judged as a member, and the hosts in it who were out then.
+    judged: Option<(Arc<View>, BTreeSet<DevicePrint>)>,
+    /// Whom we have spared, and the device has yet to keep.
+    unkept: Vec<Comer>,
     /// Who had a seat beside us and could not come along, each with when to stop asking.
     left_behind: Vec<(DeviceId, Name, Time)>,
     /// Whom the person has been asked about.
@@ -35,15 +40,35 @@ impl Doubts {
         self.doubted.contains(device)
     }
 
-    /// Reads `view` with what device `me` has `kept`, and gives what it is to keep besides.
+    /// Spares whom we listed and did not doubt, as we learn that their host `is_out`. Gives what to keep of that.
+    pub fn spare_guests(&mut self, is_out: impl Fn(&View, DevicePrint) -> bool) -> Option<Memento> {
+        let (view, were_out) = self.judged.take()?;
+        let mut new = &view.lines.inviters() - &were_out;
+        new.retain(|it| is_out(&view, *it));
+        let is_guest = |it: &DeviceId| {
+            let mut hosts = view.lines.of(it.into()).iter().filter_map(Link::inviter);
+            hosts.any(|host| new.contains(&host)) && !self.doubted.contains(it)
+        };
+        let guests = view.ticket_holders().filter(|it| !new.is_empty() && is_guest(it));
+        let guests = Vec::from_iter(guests.map(|it| view.lines.comer((&it).into())));
+        self.unkept.extend(&guests);
+        (!guests.is_empty()).then(|| Memento::Spares(guests, Vec::new()))
+    }
+
+    /// Reads `view` with what device `me` has `kept`, and with the hosts who are `out`. Gives what it is to keep
+    /// besides, if it `is_member`.
     pub fn judge(
         &mut self,
-        view: &View,
-        me: DeviceId,
+        view: &Arc<View>,
+        (me, is_member): (DeviceId, bool),
         kept: &Remembered,
+        out: BTreeSet<DevicePrint>,
     ) -> Vec<(DeviceId, Memento)> {
-        let reader = kept.reader(me, view);
-        let (trust, mut news) = forgotten::spare_their_guests(view, kept, &reader);
+        self.judged = is_member.then(|| (view.clone(), out.clone()));
+        let reader = Reader { out, ..kept.reader(me, view) };
+        let (mut trust, mut news) = forgotten::spare_their_guests(view, kept, &reader);
+        self.unkept.retain(|it| !kept.trust.spared().contains(it));
+        self.unkept.iter().for_each(|it| trust.to_mut().set_spared(*it, true));
         let verdicts = trust.read(&view.lines, &view.barred, &reader);
         self.doubted = view.ticket_holders().filter(|it| !verdicts.is_good(it.into())).collect();
         self.left_behind.retain(|(device, ..)| {
@@ -58,7 +83,7 @@ impl Doubts {
         if !cancelled.is_empty() || kept.is_from_an_old_home() {
             news.push((me, Memento::Cut(cancelled)));
         }
-        news
+        if is_member { news } else { Vec::new() }
     }
 
     /// What `device` calls itself, if `view` or a question of ours names it.

@@ -103,6 +103,11 @@ impl Exclusions {
         self.plan.read(it.notices).out(device, it.issuer(device))
     }
 
+    /// Whether a device whose id begins so is out.
+    pub fn is_out_by_start(&self, it: Setting, start: impl AsRef<[u8]>) -> bool {
+        self.plan.read(it.notices).is_out_by_start(start.as_ref())
+    }
+
     /// `device` has shown its card.
     pub fn judge_again(&mut self, device: &DeviceId) {
         self.found.get_mut().1.remove(device);

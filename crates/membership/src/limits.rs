@@ -31,3 +31,5 @@ pub(crate) const KEYING_BYTES: usize = 512 * 1024;
 pub(crate) const RECORD_BYTES: usize = 1024 * 1024;
 /// How much of the archive is read for one answer. Audio waits meanwhile.
 pub const FAR_VIEWS: u32 = 128;
+/// The most tickets of relatives that one cancel ends, newest first. A view must keep all of them as closed.
+pub(crate) const MAX_GIVEN: usize = 256;

@@ -21,6 +21,8 @@ pub(crate) struct TicketBook {
     proposed: Vec<TicketSecret>,
     /// The public halves of those that the newest view has open.
     listed: Vec<DeviceId>,
+    /// Those that the person has been given to pass on. After a restart, that may be any that was open.
+    pub given: BTreeSet<DeviceId>,
     /// What we have been told of the open ones, or know from drawing one.
     pub withheld: BTreeSet<Withheld>,
     /// Whether we have drawn one, or a member has given us one, since they last changed.

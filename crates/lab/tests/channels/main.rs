@@ -9,6 +9,7 @@ mod drills;
 mod former;
 mod guests;
 mod guests_alone;
+mod hosts;
 mod left_out;
 mod meetings;
 mod notices;

@@ -108,6 +108,20 @@ fn whoever_hangs_up_and_uses_the_ticket_again_after_its_cancel_is_left_out() {
     assert_eq!(merged(enter(cancel(call.advance(5_000), 0), &ticket)), 5);
 }
 
+/// The branch that they have left is still held, and still lists the leaver.
+#[test]
+fn a_cancel_spares_nobody_who_has_hung_up_just_after_a_regroup() {
+    let mut call = call_of(7, 7);
+    let ticket = call.advance(1_000).invite(0);
+    call.split(&["0-3", "4-6"]).advance(5_000);
+    (4..7).for_each(|peer| _ = call.advance(400).command(peer, Peer::regroup).unwrap());
+    call.becomes_call_of("4-6", 2_000).command(5, Peer::leave).unwrap();
+    cancel(call.advance(1_000), 6).advance(20_000).split(&["0-3,5", "4,6"]);
+    call.join("5", &ticket).becomes_call_of("0-3,5", 5_000);
+    let heard = call.last_played_if_any(5, 6);
+    assert_eq!((merged(&mut call), call.last_played_if_any(5, 6)), (7, heard));
+}
+
 #[test]
 fn nor_does_a_restart_of_all_in_its_call() {
     let mut call = enter_and_cancel(false);

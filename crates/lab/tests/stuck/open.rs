@@ -49,5 +49,5 @@ fn a_channel_closes_though_a_member_is_revoked_during_the_blackout() {
 
 #[test]
 fn it_does_so_too_if_that_member_has_its_own_notice() {
-    muster_known::issue(STUCK, "the call is frozen", || closes_beside_the_revoked(3));
+    closes_beside_the_revoked(3);
 }

@@ -9,6 +9,7 @@ use muster_keys::Holder;
 use muster_net::Net;
 
 use super::Membership;
+use crate::limits::MAX_GIVEN;
 use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::ticket::TicketSecret;
@@ -47,11 +48,40 @@ impl Membership {
         ticket
     }
 
-    /// Asks, until a step holds our own act, for a view that cancels every open ticket.
+    /// Notes that the person has been given `ticket` to pass on, so that their cancel ends it in any relative.
+    pub fn note_given(&mut self, ticket: &Ticket) {
+        self.tickets.given.insert(ticket.secret.key().device());
+    }
+
+    /// What the device is to remember of those, as this branch ends or before a cancel. Every relative knows the first.
+    pub fn given(&self) -> impl Iterator<Item = (DeviceId, Memento)> {
+        let is_own = |it: &&DeviceId| self.view().is_some_and(|view| !view.is_first_ticket(it));
+        self.tickets.given.iter().filter(is_own).map(|it| (*it, Memento::Given))
+    }
+
+    /// Asks, until a step holds our own act, for a view that cancels every open ticket, and all that we have given.
     pub fn cancel_tickets(&mut self) -> Result<(), CommandError> {
-        self.ask_to_close(Act::CancelTickets)?;
+        let view = self.changeable_view()?;
         self.acts.insist_on_cancel();
+        self.pursue_cancel(&view);
+        self.stirred = true;
         Ok(())
+    }
+
+    /// First closes the tickets that we have given in relatives, since a cancel covers all that are closed.
+    pub(super) fn pursue_cancel(&mut self, view: &View) {
+        if !self.acts.insists_on_cancel() || view.seat(&self.me.0).is_none() {
+            return;
+        }
+        let given = self.remembered(|it| &it.given).iter().rev().take(MAX_GIVEN);
+        let given =
+            Vec::from_iter(given.filter(|it| view.is_unaware_of(it)).take(4 * FEW).copied());
+        if given.is_empty() {
+            self.sign_close(view, Act::CancelTickets);
+        }
+        for ticket in given {
+            self.acts.sign(self.branch_id, Act::CloseGiven(ticket), &self.who.identity);
+        }
     }
 
     /// The view that did what [`Self::cancel_tickets`] last asked for.
@@ -61,12 +91,8 @@ impl Membership {
 
     /// Asks for a view without the tickets that are open in ours, for a relative's sake.
     pub fn close_tickets(&mut self) -> Result<(), CommandError> {
-        self.ask_to_close(Act::CloseTickets)
-    }
-
-    fn ask_to_close(&mut self, act: fn(DeviceId) -> Act) -> Result<(), CommandError> {
         let view = self.changeable_view()?;
-        self.sign_close(&view, act);
+        self.sign_close(&view, Act::CloseTickets);
         self.stirred = true;
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! removal is still a majority's. So no view is valid or not by who holds what.
 
 mod draws;
+mod outcasts;
 mod sharing;
 mod tickets;
 mod twin;
@@ -13,11 +14,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Incarnation, Retry, Time, wire};
+use muster_book::DevicePrint;
 use muster_keys::Holder;
 use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
 use muster_org::{Card, Credential, Issuer, Notice, NoticeList, Notices, Out, Pass, Plan};
 
 use self::draws::VainDraws;
+use self::outcasts::Outcasts;
 use self::sharing::Sharing;
 use self::twin::Twin;
 use self::warning::Warnings;
@@ -39,6 +42,7 @@ pub(super) struct Enrolment {
     acquaintances: Acquaintances,
     twin: Twin,
     sharing: Sharing,
+    outcasts: Outcasts,
     /// See [`Membership::close_exposed_tickets`].
     cancelling: Retry,
     pub vain_draws: VainDraws,
@@ -59,6 +63,7 @@ impl Enrolment {
             acquaintances: Acquaintances::new(me),
             twin,
             sharing,
+            outcasts: Outcasts::default(),
             cancelling,
             vain_draws: VainDraws::default(),
             due,
@@ -72,6 +77,7 @@ impl Membership {
     /// Says which notices the device holds.
     pub fn set_notices(&mut self, notices: &Notices) {
         self.enrolment.notices = notices.clone();
+        self.judge_lines();
         (self.enrolment.due, self.stirred) = (Time::default(), true);
     }
 
@@ -80,6 +86,7 @@ impl Membership {
         self.enrolment.exclusions.set_plan(plan);
         self.post.iter_mut().for_each(|post| post.renew(card));
         self.who.card = Some(card.clone());
+        self.judge_lines();
         (self.enrolment.due, self.stirred) = (Time::default(), true);
     }
 
@@ -98,6 +105,21 @@ impl Membership {
     pub fn out(&self, device: &DeviceId) -> Option<Out> {
         let warned = self.warning_of(device).map(|_| Out::Noticed);
         warned.or_else(|| self.enrolment.exclusions.out(self.plan_setting()?, device))
+    }
+
+    /// The same for a host, of whom a line has only the start of the id.
+    pub(super) fn is_host_out(&self, view: &View, host: DevicePrint) -> bool {
+        let Enrolment { notices, warnings, exclusions, .. } = &self.enrolment;
+        if !exclusions.are_possible(notices) && warnings.count() == 0 {
+            return false;
+        }
+        match view.remembered().find(|it| host == it.into()) {
+            Some(device) => self.out(&device).is_some(),
+            None => {
+                warnings.held.revokes_start(host.as_ref())
+                    || self.plan_setting().is_some_and(|it| exclusions.is_out_by_start(it, host))
+            }
+        }
     }
 
     /// Who has signed the card that `device` has shown here.
@@ -446,12 +468,8 @@ impl Membership {
     pub(super) fn handle_own_notice(&mut self, notice: Notice) {
         self.learn(Some(notice).filter(|notice| notice.device == self.me.0));
         if self.revoked(&self.me.0) {
-            self.put_out();
+            self.end_refused(Refusal::Revoked);
         }
-    }
-
-    pub(super) fn put_out(&mut self) {
-        self.end_refused(Refusal::Revoked);
     }
 
     fn learn(&mut self, notices: impl IntoIterator<Item = Notice>) {

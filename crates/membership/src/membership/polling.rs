@@ -250,7 +250,7 @@ impl Membership {
         let may_open =
             mandate.question.motion == Motion::Expel || self.polls.knows(mandate.question.id);
         if may_open
-            && mandate.yeses.len() == view.majority()
+            && (view.majority()..=view.seats.len()).contains(&mandate.yeses.len())
             && self.polls.open(now, &mandate.question)
         {
             for (seat, yes) in &mandate.yeses {

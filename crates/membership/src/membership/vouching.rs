@@ -10,7 +10,7 @@ use crate::tuning::REPEAT_EVERY;
 use crate::{Doubted, Event, Memento, Refusal, View};
 
 impl Membership {
-    /// Follows a change of view, or of what the device remembers.
+    /// Follows a change of view, of who is out, or of what the device remembers.
     pub(super) fn judge_lines(&mut self) {
         #[cfg(feature = "sabotage")]
         if self.who.probe.breaks(crate::Sabotage::TrustEveryLine) {
@@ -18,10 +18,14 @@ impl Membership {
         }
         let Some(view) = self.view().cloned() else { return };
         let mut doubts = std::mem::take(&mut self.doubts);
-        let news = doubts.judge(&view, self.me.0, self.kept());
+        let spared = doubts.spare_guests(|view, host| self.is_host_out(view, host));
+        let mut out = view.lines.inviters();
+        out.retain(|host| self.is_host_out(&view, *host));
         // An entrant's first write does not wait behind these.
-        if self.disk.has_record() && self.barring.is_known() {
-            news.into_iter().for_each(|(device, memento)| self.remember(device, memento));
+        let is_member = self.disk.has_record() && self.barring.is_known();
+        let news = doubts.judge(&view, (self.me.0, is_member), self.kept(), out);
+        for (device, memento) in spared.map(|it| (self.me.0, it)).into_iter().chain(news) {
+            self.remember(device, memento);
         }
         self.doubts = doubts;
     }
@@ -61,10 +65,12 @@ impl Membership {
     }
 
     /// Those who hold the open tickets, and whose way in this device does not doubt, for a cancel or a bar to spare.
-    pub fn undoubted(&self) -> impl Iterator<Item = Comer> {
-        self.view().into_iter().flat_map(|view| {
+    /// A branch that is being left may still list somebody who has since hung up in the person's `own`.
+    pub fn undoubted(&self, own: &Self) -> impl Iterator<Item = Comer> {
+        let has_left = |it: &DeviceId| own.branch_id != self.branch_id && own.has_left(it);
+        self.view().into_iter().flat_map(move |view| {
             view.ticket_holders()
-                .filter(|it| !self.doubts.has(it))
+                .filter(move |it| !(self.doubts.has(it) || has_left(it)))
                 .map(|it| view.lines.comer((&it).into()))
         })
     }
@@ -73,7 +79,7 @@ impl Membership {
     pub(super) fn spare_guests_of(&mut self, own: &Self) {
         let trust = &own.kept().trust;
         let guests = Vec::from_iter(
-            own.undoubted().filter(|it| it.1.is_some() && !trust.spared().contains(it)),
+            own.undoubted(own).filter(|it| it.1.is_some() && !trust.spared().contains(it)),
         );
         if own.kept().has_spared && !guests.is_empty() {
             self.remember(self.me.0, Memento::Spares(guests, Vec::new()));

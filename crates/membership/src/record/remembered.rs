@@ -33,6 +33,8 @@ pub struct Remembered {
     pub suspects: Vec<DeviceId>,
     /// A ticket that was open where each of the missed was listed, and that device.
     pub holders: Vec<(DeviceId, DeviceId)>,
+    /// The tickets that this device has given out, and does not know to be cancelled.
+    pub given: Vec<DeviceId>,
     /// Tickets, each with a revoked device that has never been given its secret.
     pub withheld: Vec<(DeviceId, DeviceId)>,
     /// From homes of formats 7 and 8: guests whom a bar covers, each with its subject. In format 7 each has
@@ -72,6 +74,7 @@ impl Remembered {
         Reader {
             me: Some((&me).into()),
             barred: self.barred.iter().chain(&self.revoked).map(Into::into).collect(),
+            out: Default::default(),
             by_card: view.charter.channel.is_some() || self.is_from_an_old_home(),
             covered: covered.map(DevicePrint::from).collect(),
         }
@@ -124,6 +127,8 @@ pub enum Memento {
     Omitted(usize),
     /// Puts a ticket among the [`Remembered::watched`], or takes it off. It is about no device.
     Watched(TicketPrint, bool),
+    /// This device has given out the ticket.
+    Given,
 }
 
 impl Memento {

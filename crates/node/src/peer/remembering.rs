@@ -71,12 +71,26 @@ impl Peer {
                 first.clone().into_iter().chain([Memento::Missed(name)]).map(move |it| (device, it))
             });
             let partings = branch.membership.partings(self.going_on(branch));
-            (branch.membership.family(), Vec::from_iter(missed.chain(partings)))
+            (
+                branch.membership.family(),
+                Vec::from_iter(missed.chain(partings).chain(branch.membership.given())),
+            )
         });
         for (gate, mementos) in Vec::from_iter(estates) {
             self.remember_mementos(gate, mementos);
         }
         self.calls.sweep(&mut self.actions, &mut self.keepsakes)
+    }
+
+    /// Has `branch_id` know of the tickets that were given out in its relatives which are still held.
+    pub(super) fn remember_given(&mut self, branch_id: BranchId) {
+        let Some(gate) = self.calls.branch(branch_id).map(|it| it.membership.family()) else {
+            return;
+        };
+        let others =
+            self.calls.branches().filter(|it| it.id() != branch_id).map(|it| &it.membership);
+        let given = others.filter(|it| it.family() == gate).flat_map(Membership::given).collect();
+        self.remember_mementos(gate, given);
     }
 
     /// The branch that the person is in, now that a relative has `ended`.
@@ -164,7 +178,10 @@ impl Peer {
             _ => false,
         };
         let memento = if news.iter().any(is_new) {
-            let new = BTreeSet::from_iter(held.iter().flat_map(|it| it.undoubted()));
+            let is_own = |it: &&Branch| it.is_shown() && it.membership.family() == gate;
+            let own = self.calls.branches().find(is_own).map(|it| &it.membership);
+            let new =
+                BTreeSet::from_iter(held.iter().flat_map(|it| it.undoubted(own.unwrap_or(it))));
             let old = kept.trust.spared();
             Memento::Spares(
                 new.difference(old).copied().collect(),
@@ -194,6 +211,9 @@ impl Peer {
                     && spared.iter().all(|it| held.trust.spared().contains(it))
             }
             Memento::RevokedHost => held.revoked.contains(device),
+            Memento::Given => {
+                held.given.contains(device) || held.trust.has_cancelled(device.into())
+            }
             Memento::Missed(name) => held.missed.iter().any(|it| (&it.0, &it.1) == (device, name)),
             Memento::Suspected => held.suspects.contains(device),
             Memento::Cleared => !held.suspects.contains(device),
@@ -221,7 +241,11 @@ impl Peer {
                 set(&mut held.hearsay, *device, matches!(memento, Memento::Hearsay));
             }
             Memento::Cancelled => held.trust.cancel(device.into()),
-            Memento::Cut(tickets) => tickets.iter().for_each(|it| held.trust.cancel(*it)),
+            Memento::Cut(tickets) => {
+                tickets.iter().for_each(|it| held.trust.cancel(*it));
+                held.given.retain(|it| !held.trust.has_cancelled(it.into()));
+            }
+            Memento::Given => add(&mut held.given, *device),
             Memento::Spares(spared, no_longer) => {
                 held.has_spared = true;
                 spared.iter().for_each(|it| held.trust.set_spared(*it, true));

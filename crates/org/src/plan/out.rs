@@ -44,7 +44,19 @@ impl<'a> Reading<'a> {
         noticed.or_else(|| self.out_in_the_field(device, issuer))
     }
 
-    /// The same for the holder of `card`. Only the office's notice erases one.
+    /// Whether a device is out of whose id only the `start` is known.
+    pub fn is_out_by_start(self, start: &[u8]) -> bool {
+        let first = DeviceId(std::array::from_fn(|at| start.get(at).copied().unwrap_or(0)));
+        let named = |topic| {
+            let (_, deed) = self.plan.0.lasting.among((topic, DeedId::default())..).next()?;
+            Some(deed.act.subject()?.device)
+        };
+        let mut named = [Topic::Lost(first), Topic::Device(first)].into_iter().filter_map(named);
+        self.notices.revokes_start(start)
+            || named.any(|it| it.0.starts_with(start) && self.out(&it, Issuer::Unknown).is_some())
+    }
+
+    /// Why the holder of `card` is out. Only the office's notice erases one.
     pub fn holder_out(self, card: &Card) -> Option<Out> {
         let who = card.credential();
         card.is_erased().then_some(Out::Noticed).or_else(|| self.out(&who.device, who.issuer()))

@@ -45,6 +45,23 @@ fn so_is_one_about_a_newcomer() {
 }
 
 #[test]
+fn the_noes_to_a_newcomer_count_through_a_recovery() {
+    for restarted in ["0,1", "1,4"] {
+        let mut call = Incident::by_hand(6);
+        gather(&mut call, 5, true);
+        let ticket = call.advance(1_000).invite(0);
+        call.join("5", &ticket).advance(1_000).vote("0,1", true).vote("2,3", false).advance(500);
+        drop_two(&mut call).advance(40_000).restart(restarted, "intact").advance(10_000);
+        for voter in [0, 1] {
+            if polls(&mut call, voter)[0].mine.is_none() {
+                call.vote(&voter.to_string(), true);
+            }
+        }
+        assert_eq!(call.advance(10_000).members(0), [0, 1, 4], "after {restarted}");
+    }
+}
+
+#[test]
 fn and_one_about_the_bar_of_a_few() {
     let mut call = call_of(5, 6);
     call.advance(1_000).restart("0-4", "intact").advance(5_000).split(&["0,1", "2-5"]);
@@ -77,7 +94,9 @@ fn three_yeses_of_six_do_not_carry_in_a_regroup() {
     let mut call = call_of(6, 6);
     move_to_expel(&mut call, 0, 5);
     call.vote("1,2", true).vote("4", false).advance(1_000).split(&["0-2", "3-5"]).advance(4_000);
-    regroup(regroup(&mut call, &[0, 1, 2]).split(&["0-3", "4,5"]).advance(4_000), &[3]);
+    regroup(&mut call, &[0, 1, 2]).advance(5_000).split(&["0-3", "4,5"]);
+    call.within(5_000, |call| call.status(3).unwrap().regroup_offer.is_some());
+    regroup(&mut call, &[3]).becomes_call_of("0-3", 3_000);
     assert_eq!(bars(call.advance(60_000), 0), 0);
     call.vote("3", true).within(2_000, |call| bars(call, 0) == 1);
 }

@@ -48,6 +48,8 @@ impl Membership {
         from: SocketAddr,
         payload: &[u8],
     ) {
+        let Some(shown) = wire::decode::<Endorsement>(payload) else { return };
+        self.show_notice(now, net, from, &shown.device);
         let Some(post) = self.post.as_ref().filter(|_| self.is_stand_in()) else { return };
         let is_good = |it: &Endorsement| {
             self.endorsed.get().is_none_or(|held| held.view.0 != it.view.0)
@@ -55,7 +57,7 @@ impl Membership {
                 && !self.shuts_out(&it.device)
                 && !self.plan_refuses(&it.device, Some(&it.pass))
         };
-        if let Some(shown) = wire::decode(payload).filter(is_good) {
+        if is_good(&shown) {
             self.endorsed.keep(shown);
             net.knock(now, self.branch_id, Door::Known(from), &Self::enquiry());
         }

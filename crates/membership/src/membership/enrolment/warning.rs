@@ -64,6 +64,7 @@ impl Membership {
     /// Says which warnings the device holds.
     pub fn set_warnings(&mut self, warnings: &Notices) {
         (self.enrolment.warnings.held, self.stirred) = (warnings.clone(), true);
+        self.judge_lines();
     }
 
     /// The notice about `device` that we hold, or have been warned with. No stranger's notice counts

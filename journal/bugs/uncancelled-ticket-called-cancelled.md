@@ -1,0 +1,17 @@
+# A ticket that nobody had cancelled was refused as cancelled
+
+Area: secrecy. Status: fixed.
+
+**Found by** a tester (a model), with real processes.
+
+**How it showed.** Two calls of a channel merged, and the loser's ticket got "the ticket has been cancelled".
+
+**Cause.** The door said so of any ticket that was not open. The knocker then guessed otherwise only if the list of open tickets was full.
+
+**Fix.** The door says so only of a ticket that it knows to be closed, or that a device which is shut out has given. For any other it says `needs_ticket`.
+
+That guess is now needless, and to remove it saves a byte of each answer. But that deals every run on a thin link anew, and three pinned scenarios then failed: `left_call_gains_a_companion`, `hidden_from_each_talker` and `camp_and_rest`. It mends nothing, so it was left out.
+
+**Test.** `a_ticket_that_nobody_has_cancelled_is_not_called_so`.
+
+**Cost.** None.
