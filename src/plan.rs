@@ -18,8 +18,8 @@ use crate::{client, process};
 struct Plan {
     home: PathBuf,
     request: ControlRequest,
-    /// Typed addresses, which a peer that is already running must be given first.
-    via: Vec<Via>,
+    /// What has been typed of the network, which a peer that is already running must be given first.
+    network: Vec<ControlRequest>,
     /// None if the request is for a peer that is already running.
     start: Option<Start>,
 }
@@ -38,13 +38,13 @@ impl PeerCommand {
             return result;
         }
         let opens_page = matches!(self, Self::Page { open: true, .. });
-        let Plan { home, request, via, start } = self.plan()?;
+        let Plan { home, request, network, start } = self.plan()?;
         if opens_page {
             return muster_screen::open_page_of(&home);
         }
-        if !via.is_empty() {
+        for request in network {
             // With no peer running, the one that is about to start takes them.
-            let _ = control::converse(&home, &ControlRequest::Via(via), |_| Ok(()));
+            let _ = control::converse(&home, &request, |_| Ok(()));
         }
         match start {
             Some(start) => process::run(&home, start, request, output.clone()),
@@ -126,8 +126,14 @@ impl PeerCommand {
             Self::Leave(named) => order(named.into(), CallRequest::Leave),
             Self::Regroup(named) => order(named.into(), CallRequest::Regroup),
         };
-        let via = start.iter().flat_map(|start| start.network.via()).collect();
-        Ok(Plan { home, request, via, start: start.filter(|start| !start.add) })
+        let via = start.as_ref().map(|it| it.network.via()).filter(|it| !it.is_empty());
+        let uplink = start.as_ref().and_then(|it| it.network.uplink_kbit);
+        let network = via
+            .map(ControlRequest::Via)
+            .into_iter()
+            .chain(uplink.map(ControlRequest::Uplink))
+            .collect();
+        Ok(Plan { home, request, network, start: start.filter(|start| !start.add) })
     }
 }
 

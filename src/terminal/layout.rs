@@ -13,6 +13,9 @@ use textwrap::core::display_width;
 
 use super::view::{Sheet, TerminalView};
 
+/// `muster status` has the rest of the missed rings.
+const MISSED_SHOWN: usize = 8;
+
 const KEYS: [&str; 2] = [
     "Hold Space: talk   o: open microphone, or mute   u: urgent   h: hang up",
     "i: invite   s: safety code   ↑↓ then x: expel   p: open the page",
@@ -184,7 +187,9 @@ impl Rows {
         let tiles: Vec<_> = desk.channels.iter().enumerate().map(tile).collect();
         self.rows.extend(tiles.chunks(columns).map(<[_]>::concat));
         if !desk.missed.is_empty() {
-            let missed: Vec<_> = desk.missed.iter().map(|missed| missed.text.as_str()).collect();
+            let more = desk.missed.len().checked_sub(MISSED_SHOWN).filter(|it| *it > 0);
+            let missed = desk.missed.iter().take(MISSED_SHOWN).map(|missed| missed.text.clone());
+            let missed = Vec::from_iter(missed.chain(more.map(|it| format!("and {it} more"))));
             self.text(&format!("Missed: {}   m: clear", missed.join("; ")), bold());
         }
         self.gap();

@@ -178,3 +178,24 @@ fn an_answer_on_a_full_disk_fails_with_its_cause_at_both_ends() {
     assert!(ben.run(&["answer"]).fails(23, "bad_home").contains("disk"));
     assert!(anas.next("error")["message"].as_str().unwrap().contains("their disk"));
 }
+
+#[test]
+fn no_missed_ring_is_dropped_for_later_ones_or_by_a_stop() {
+    let ben = Device::enrolled("Ben", "LOG-2", "");
+    let (mut bens, address) = ben.up(&[]);
+    for number in 1..=10 {
+        let caller = Device::enrolled("Ana", &format!("MED-{number}"), "");
+        let mut anas = caller.start(&["ring", "LOG-2", "--via", &address]);
+        ring(&mut bens, "ringing");
+        if number < 10 {
+            anas.signal(Signal::SIGTERM);
+            ring(&mut bens, "cancelled");
+        } else {
+            bens.signal(Signal::SIGTERM);
+            assert_eq!(bens.exit(), 0);
+            assert_ne!(anas.exit(), 30, "nobody has declined");
+        }
+    }
+    let _bens = ben.up(&[]);
+    assert_eq!(ben.ask(&["status"])["missed"].as_array().map(Vec::len), Some(10));
+}

@@ -203,3 +203,11 @@ fn up_tells_of_a_frozen_call_though_a_join_is_typed_meanwhile() {
     });
     up.until("refused", |event| event["reason"] == "cut_off");
 }
+
+#[test]
+fn a_running_peer_takes_the_uplink_that_a_join_states() {
+    let ann = Device::enrolled("Ann", "A1", "MED");
+    let _anns = ann.up(&[]);
+    ann.ask(&["join", "MED", "--open", "--uplink-kbit", "40"]);
+    assert!(ann.words(&["report"]).contains("kbit=40"));
+}

@@ -90,6 +90,11 @@ impl Peer {
         self.with_phone(|phone, peer| phone.give_up(now, peer))?
     }
 
+    /// The same for a peer that stops. Its person has not declined, so a caller gets no answer.
+    pub fn abandon_ring(&mut self, now: Time) {
+        _ = self.with_phone(|phone, peer| phone.abandon(now, peer));
+    }
+
     /// The ring that is under way. There is one at most.
     pub fn current_ring(&self) -> Option<&Ring> {
         self.ringing.ring()

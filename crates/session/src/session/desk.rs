@@ -11,8 +11,6 @@ use super::{Level, Moment, Session};
 use crate::ports::{HostPort, Saved, Setting};
 use crate::ring_news::MissedRing;
 
-const MAX_MISSED: usize = 8;
-
 pub struct KeptDesk {
     notes: Notes,
     /// What the disk has been given.
@@ -57,7 +55,6 @@ impl Notes {
         self.missed.retain(|earlier| earlier.callsign != caller.callsign);
         if is_missed {
             self.missed.insert(0, caller);
-            self.missed.truncate(MAX_MISSED);
         }
     }
 }

@@ -219,8 +219,7 @@ impl Session {
     pub fn hang_up_all(&mut self, cx: &mut Context) {
         (self.fallback, self.stays_up, self.next_review) = (None, false, Some(cx.now));
         self.is_stopping = true;
-        // It fails only if there is no ring to end.
-        let _ = self.dial(cx, Dial::Decline(None), Subscriber::new().0);
+        cx.peer.abandon_ring(cx.now);
         for branch_id in Vec::from_iter(self.calls.iter().map(|(id, _)| *id)) {
             self.hang_up(cx, branch_id);
         }

@@ -35,6 +35,8 @@ pub enum ControlRequest {
     Sync,
     Events,
     Via(Vec<crate::network::Via>),
+    /// In kbit/s.
+    Uplink(u32),
     Network,
     /// Never reaches the session: the screens answer it.
     Page,

@@ -106,6 +106,10 @@ impl Session {
                 }
                 return Ok(());
             }
+            ControlRequest::Uplink(kbit) => {
+                cx.peer.state_uplink(cx.now, Some(kbit));
+                return Ok(());
+            }
             ControlRequest::Network => ControlReply::Now(self.network(cx)),
             ControlRequest::Notices(notices) => {
                 let is_in_vain = cx.peer.out(&self.device) == Some(muster_node::Out::Noticed)

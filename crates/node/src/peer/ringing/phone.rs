@@ -122,6 +122,14 @@ impl Phone {
         Ok(id)
     }
 
+    pub fn abandon(&mut self, now: Time, peer: &mut Peer) {
+        let miss = self.ring().map(|ring| match ring.direction {
+            Incoming => Miss::NoAnswer,
+            _ => Miss::Cancelled,
+        });
+        miss.into_iter().for_each(|miss| self.enter(now, peer, RingState::Missed(miss)));
+    }
+
     /// Does all that is due.
     pub fn advance(&mut self, now: Time, peer: &mut Peer) {
         let was_open = !self.doorbell.lines.is_empty();
