@@ -1,5 +1,6 @@
 //! Orders, from the command to the count, the record and the air.
 
+mod cap;
 mod counting;
 mod heard;
 mod saved;
@@ -286,7 +287,8 @@ fn cap_messages_give_replace_and_cancel_orders_and_are_written_of_them() {
         [&alert, &update, &cancel].map(|it| field(it, "msgType")),
         ["Alert", "Update", "Cancel"]
     );
-    assert_eq!([&update, &cancel].map(|it| field(it, "references")), [name(&alert), name(&update)]);
+    let both = format!("{} {}", name(&alert), name(&update));
+    assert_eq!([&update, &cancel].map(|it| field(it, "references")), [name(&alert), both]);
 
     let file = ann.home.with_file_name("own.xml");
     fs::write(&file, &alert).unwrap();

@@ -14,6 +14,7 @@ mod posts;
 mod pulse;
 mod serials;
 mod shelf;
+pub mod source;
 mod survey;
 mod tally;
 

@@ -37,7 +37,7 @@ impl Serial {
 
     /// What stands for every order that is made from one message of another system.
     pub fn of_source(source: &str) -> Self {
-        Self::first(&("source", source))
+        Self::first(&("source", crate::source::parts(source)))
     }
 }
 

@@ -375,3 +375,21 @@ fn an_erased_card_has_no_shared_secret() {
     assert!(erased.is_erased() && !card.is_erased() && !erased.is_deputy());
     assert!(erased.secret() != card.secret() && erased.channel_secret(a) != card.channel_secret(a));
 }
+
+#[test]
+fn a_walk_in_who_is_vouched_for_again_takes_the_place_of_their_first_card() {
+    let (mut it, mut plan) = (Relief::new(1, 3), Plan::default());
+    let [first, second] = [8, 9].map(|seed| Identity::from_seed(&[seed; 32]).device());
+    let enrol = |device, name: &str| {
+        let (incarnation, gate) = (Incarnation([0; 32]), BranchId([0; 16]));
+        let code = WalkInCode { device, incarnation, gate, addresses: vec![] }.text();
+        let (name, callsign) = (name.parse().unwrap(), "K9".parse().ok());
+        PlanEdit::Enrol(Newcomer { code, name, callsign, on: channels(&["B"]) })
+    };
+    it.sign(0, &mut plan, enrol(first, "Wes"));
+    assert!(it.try_sign(0, &mut plan, enrol(second, "Val")).is_err());
+    it.sign(0, &mut plan, enrol(second, "Wes"));
+    it.sign(0, &mut plan, place(9, &["C"], &[]));
+    let count = |device| plan.read(&it.notices).channels_of(&device, &[]).len();
+    assert_eq!([first, second].map(count), [0, 2]);
+}

@@ -139,6 +139,10 @@ pub enum Report {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         again: bool,
     },
+    /// The reply to a cancel of messages that this device does not hold.
+    OrderWithdrawn {
+        sources: Vec<String>,
+    },
     /// More is known of who has an order of this device's.
     OrderCount {
         id: String,

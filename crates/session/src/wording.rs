@@ -75,6 +75,11 @@ impl Narrator {
             Report::OrderCount { totals, .. } if !self.calls.is_empty() && !totals.complete => {
                 return None;
             }
+            Report::OrderWithdrawn { .. } => {
+                let words =
+                    "No order that it names stands here. They are cancelled, wherever they come.";
+                return Some(words.into());
+            }
             Report::OrderCount { id, totals } => {
                 return Some(format!("Order #{id:.6}: {}", orders::totals(totals)));
             }

@@ -110,3 +110,12 @@ fn no_letter_of_the_roster_is_lost() {
     let (_, next) = take(&office, &format!("{start}ë"));
     assert_eq!(next, "\u{feff}name,callsign,channels,kin\nBo,B1,AIR; MED,Zoë\n");
 }
+
+#[test]
+fn a_callsign_is_not_listed_as_revoked_once_it_may_mean_a_replacement() {
+    let office = Office::new(ROSTER);
+    let dee = in_the_field(&office, &[&["revoke", "C1"]]);
+    assert_eq!(dee.ask(&["plan"])["revoked"], json!(["C1"]));
+    dee.ask(&["notice", &office.revoke("C1")]);
+    assert_eq!(dee.ask(&["plan"])["revoked"], json!([]));
+}

@@ -141,6 +141,10 @@ impl<'a> Desk<'a> {
         let mut all = Vec::from_iter(self.reading.lasting().filter_map(listed));
         all.sort_by_key(|it| it.device);
         all.dedup_by_key(|it| it.device);
+        // A callsign that has been given again means its new holder.
+        let good = all.iter().filter(|it| self.out(it).is_none());
+        let good = BTreeSet::from_iter(good.map(|it| it.callsign.folded()));
+        all.retain(|it| self.out(it).is_none() || !good.contains(&it.callsign.folded()));
         all
     }
 
@@ -328,7 +332,15 @@ impl<'a> Desk<'a> {
                 && it.device != device
                 && (theirs == plain || their_name == plain || theirs == plain_name)
         };
-        if let Some(other) = self.people().find(clashes) {
+        // A walk-in who has turned a card down, or lost it, comes back with a new key.
+        let is_earlier = |it: &&Listed| {
+            (it.name.folded(), it.callsign.folded()) == (name.folded(), callsign.folded())
+                && self.kit.roster.iter().all(|carded| carded.device != it.device)
+        };
+        let (earlier, others): (Vec<_>, Vec<_>) =
+            self.people().filter(clashes).partition(is_earlier);
+        let ended = Vec::from_iter(earlier.into_iter().map(|it| Act::Revocation(subject(it))));
+        if let Some(other) = others.first() {
             return Err(format!(
                 "{name} ({callsign}) could be taken for {} ({}): choose another callsign or name",
                 other.name, other.callsign
@@ -342,7 +354,7 @@ impl<'a> Desk<'a> {
         let moves = self.moves(&who, Placing { on, ..Placing::default() }, random);
         let moves = moves.map_err(|fault| format!("{} {fault}", who.callsign))?;
         let (subject, period) = (subject(&who), self.reading.period());
-        Ok([vec![Act::Enrolment { subject, name: who.name, period }], moves].concat())
+        Ok([vec![Act::Enrolment { subject, name: who.name, period }], moves, ended].concat())
     }
 
     fn revoke(&self, who: &str) -> Result<Vec<Act>, String> {
@@ -411,7 +423,9 @@ impl<'a> Index<'a> {
         let fits = self.by_word.get(&word).cloned().unwrap_or_else(|| by_id.collect());
         match fits[..] {
             [person] => Ok(person),
-            [] => Err(format!("nobody on this deputy's roster is called {who:?}")),
+            [] => Err(format!(
+                "nobody on this deputy's roster is called {who:?}. A new or replaced card is named only by a deputy's card that was made since"
+            )),
             _ => {
                 let tell =
                     |it: &&Listed| format!("{} ({}) is {:.8}", it.name, it.callsign, it.device);

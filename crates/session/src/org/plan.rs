@@ -201,15 +201,18 @@ impl Overview {
     pub fn of(plan: Reading) -> Self {
         let period = u32::from(plan.period()) + 1;
         let mut it = Self { period, voided: Voided::all(plan), ..Self::default() };
+        let mut given_again = BTreeSet::new();
         for Deed { by, act, .. } in plan.live().filter(|deed| !plan.is_void(deed)) {
             let Some(who) = act.subject() else { continue };
             let callsign = who.callsign.to_string();
             if let Some(why) = plan.out(&who.device, Issuer::Unknown) {
-                it.revoked.extend((why != Out::Lapsed).then_some(callsign));
+                // After the office's notice, that callsign may mean a replacement.
+                it.revoked.extend(matches!(why, Out::Revoked(_)).then_some(callsign));
                 continue;
             }
             if let Act::Enrolment { name, .. } = act {
                 it.walk_ins.insert(format!("{name} ({callsign}, vouched for by {})", by.callsign));
+                given_again.insert(callsign.clone());
             }
             for (channel, _) in plan.channels_of(&who.device, &[]) {
                 it.on.entry(channel.clone()).or_default().insert(callsign.clone());
@@ -218,6 +221,7 @@ impl Overview {
                 it.off.entry(channel.clone()).or_default().insert(callsign.clone());
             }
         }
+        it.revoked.retain(|callsign| !given_again.contains(callsign));
         it
     }
 }

@@ -59,7 +59,7 @@ pub use self::floor::URGENT_LIMIT;
 pub use self::glance::Glance;
 pub use self::levels::{Ear, Level, LevelChange, VOLUMES};
 pub use self::notes::NoteRequest;
-pub use self::ordering::{NewOrder, OrderRequest};
+pub use self::ordering::{EXERCISE, NewOrder, OrderRequest};
 pub use self::positions::Sharing;
 use self::questions::Questions;
 pub use self::request::{CallRequest, ControlRequest};

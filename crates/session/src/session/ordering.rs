@@ -1,6 +1,7 @@
 //! Orders to the whole organisation, as the person meets them: the news, the count and the log.
 
 mod acknowledging;
+mod passing_on;
 mod recording;
 mod requests;
 mod sounding;
@@ -13,6 +14,7 @@ use muster_node::{
     CallStatus, Context, DeviceId, HeldOrder, NoteId, Order, OrderCount, OrderId, OrderNews, Time,
 };
 
+pub use self::passing_on::EXERCISE;
 use self::requests::OrderWaiter;
 pub use self::requests::{NewOrder, OrderRequest};
 use self::sounding::Sounding;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use muster_node::{Channel, Context, Draft, HeldOrder, OrderError, OrderId, Right, Time};
 use serde::{Deserialize, Serialize};
 
+use super::passing_on::PassedOn;
 use super::{ending, event};
 use crate::failure::{Failure, Reason};
 use crate::report::{OrderChange, Report};
@@ -15,8 +16,8 @@ use crate::session::{Session, Subscriber};
 /// How long `order` waits for the first answers.
 const ANSWERS: Duration = Duration::from_millis(1_500);
 
-/// An order is named by the start of its id, or by its [source](NewOrder::source). Any one of a list of
-/// names will do, and an empty list means the only order that stands.
+/// An order is named by the start of its id, or by its [source](NewOrder::source). An empty list means the
+/// only order that stands. What has a source itself ends all that it names, held or not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
@@ -73,23 +74,30 @@ impl Session {
                 (replaces, to, Draft { text, voice, source, ..Draft::default() })
             }
         };
-        if draft.source.is_some()
-            && cx.peer.orders().all().any(|it| it.order.source == draft.source)
-        {
-            return Err(Reason::NotPossible.because("that message has been sent already"));
-        }
-        let old = names.map(|names| pick(cx, &names).map(|it| it.order.clone())).transpose()?;
-        let inherited = || old.as_ref().map(|it| it.to.clone()).unwrap_or_default();
+        let PassedOn { old, withdraws } = match (&draft.source, names) {
+            (Some(source), names) => {
+                PassedOn::of(cx, source, &names.unwrap_or_default(), draft.text.is_none())?
+            }
+            (None, Some(names)) => {
+                PassedOn { old: vec![pick(cx, &names)?.order.clone()], withdraws: Vec::new() }
+            }
+            (None, None) => PassedOn::default(),
+        };
+        let inherited = || old.first().map(|it| it.to.clone()).unwrap_or_default();
         let to = to.map_or_else(inherited, BTreeSet::from_iter);
-        let ends = Vec::from_iter(old.as_ref().map(|it| it.id()));
-        let order = cx.peer.write_order(Draft { to, ends, stamp: self.stamp(), ..draft })?;
+        let ends = Vec::from_iter(old.iter().map(|it| it.id()));
+        let unheld = (old.is_empty() && draft.text.is_none())
+            .then(|| Report::OrderWithdrawn { sources: withdraws.clone() });
+        let order =
+            cx.peer.write_order(Draft { to, ends, withdraws, stamp: self.stamp(), ..draft })?;
         let given = order.text.is_some().then(|| event(OrderChange::Given, &order, None));
         let then = if given.is_some() {
             Then::Answers(order.id(), cx.now + ANSWERS)
         } else {
             Then::Nothing
         };
-        let reports = old.map(|old| ending(&old, &order)).into_iter().chain(given).collect();
+        let reports =
+            old.iter().map(|old| ending(old, &order)).chain(unheld).chain(given).collect();
         self.audience.reply(Reply::new(cx.peer.save_orders(), reports, &sink).then(then));
         Ok(())
     }
@@ -154,12 +162,14 @@ fn check_channel(cx: &Context, channel: &Channel) -> Result<(), Failure> {
 }
 
 /// One that is over here may still stand elsewhere, if whoever ended it is revoked. Only then can it be named.
+pub(super) fn can_be_ended(cx: &Context, held: &HeldOrder) -> bool {
+    let is_void = held.ended_by.iter().any(|it| cx.peer.out(&it.sender()).is_some());
+    held.stands() || held.order.text.is_some() && is_void
+}
+
 fn pick<'a>(cx: &'a Context, names: &[String]) -> Result<&'a HeldOrder, Failure> {
     let shelf = cx.peer.orders();
-    let is_open = |held: &&HeldOrder| {
-        let is_void = held.ended_by.iter().any(|it| cx.peer.out(&it.sender()).is_some());
-        held.stands() || held.order.text.is_some() && is_void && !names.is_empty()
-    };
+    let is_open = |held: &&HeldOrder| held.stands() || can_be_ended(cx, held) && !names.is_empty();
     let is_named = |held: &&HeldOrder| {
         let id = held.order.id().to_string();
         let fits = |name: &String| {
@@ -177,12 +187,18 @@ fn pick<'a>(cx: &'a Context, names: &[String]) -> Result<&'a HeldOrder, Failure>
         [] => "this device holds no such order",
         _ => "that could be several, so give its id",
     };
+    Err(refusal(cx, problem))
+}
+
+/// The `problem`, with the orders that stand.
+pub(super) fn refusal(cx: &Context, problem: &str) -> Failure {
+    let shelf = cx.peer.orders();
     let line = |it: &HeldOrder| {
         format!("\n  {:.6} {:.60?}", it.order.id(), it.order.text.as_deref().unwrap_or_default())
     };
     let standing = String::from_iter(shelf.all().filter(|it| it.stands()).map(line));
     let more = if standing.is_empty() { "" } else { ". These stand:" };
-    Err(Reason::NotPossible.because(format!("{problem}{more}{standing}")))
+    Reason::NotPossible.because(format!("{problem}{more}{standing}"))
 }
 
 impl From<OrderError> for Failure {
