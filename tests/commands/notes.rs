@@ -192,3 +192,19 @@ fn a_roll_call_lists_who_has_not_answered_with_callsign_and_last_contact() {
     devices[0].ask(&["roll-call", "--end"]);
     bob.until("roll_call", |it| it["state"] == "ended");
 }
+
+#[test]
+fn a_peer_whose_reader_has_missed_its_last_events_does_not_exit_with_0() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let mut peers = call_of(&devices);
+    let (dee, ticket) = (Device::new("Dee"), devices[0].invite(&[]));
+    let mut unread = Process::unread(dee.peer(&["join", &ticket, "--json"]));
+    peers.iter_mut().for_each(|it| _ = it.view_of(&["Ann", "Bob", "Cy", "Dee"]));
+    // Each takes 4,000 bytes, and a pipe holds 65,536.
+    for sender in devices.iter().cycle().take(21) {
+        sender.ask(&["text", &"🌊".repeat(1_000)]);
+    }
+    eventually(|| (state(&dee, "texts").len() == 21).then_some(()));
+    dee.ask(&["leave"]);
+    assert_eq!(unread.exit(), 1);
+}

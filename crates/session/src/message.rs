@@ -19,6 +19,7 @@ const PADDING: f64 = 0.04;
 /// Mono PCM at [`RATE`], 16-bit and little-endian.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
+#[cfg_attr(test, derive(Default))]
 pub struct Message(Vec<u8>);
 
 /// What there is to do for the queued messages in one frame's period.

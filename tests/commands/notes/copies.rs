@@ -103,11 +103,12 @@ fn a_cancel_spares_a_separate_alert_whose_place_a_copy_has_taken() {
     let ([ann, _bob], [_anns, bobs]) = pair();
     let (cy, mut cys) = elsewhere(&ann);
     cys.hears(&["Ann"]);
-    ann.ask(&["alert", "LOG"]);
+    ann.ask(&["alert", "LOG", "--text", "man in the water"]);
     drop(bobs);
-    ann.ask(&["alert", "OPS"]);
+    ann.ask(&["alert", "OPS", "--text", "flat tyre"]);
     (0..2).for_each(|_| drop(alert(&mut cys, "raised")));
     ann.ask(&["alert", "OPS", "--cancel"]);
+    assert_eq!(alert(&mut cys, "raised")["text"], "man in the water");
     ann.ask(&["text", "still here", "--call", "LOG"]);
     cys.next("text");
     assert_eq!(state(&cy, "alerts").len(), 1);

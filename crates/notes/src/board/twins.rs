@@ -47,22 +47,39 @@ impl Board {
     /// An author's standing alerts that have been cancelled in another call. A copy that has taken the
     /// place of a separate alert stands for that one too, and so stays.
     pub fn cancelled_elsewhere(&self, author: DeviceId) -> Vec<Arc<Note>> {
-        let own = self.all().filter(|it| it.note.author == author);
+        let is_cancelled = self.is_cancelled(author);
+        let own =
+            self.all_standing().filter(|it| it.is_standing_alert() && it.note.author == author);
+        let is_over = |it: &&Arc<Note>| {
+            is_cancelled(&it.id()) && (!stands_for_another(it) || it.ends.iter().all(&is_cancelled))
+        };
+        own.map(|it| &it.note).filter(is_over).cloned().collect()
+    }
+
+    /// Our separate alerts for which such a copy alone now stands, with the words of the cancelled one.
+    pub fn displaced(&self) -> Vec<Arc<Note>> {
+        let is_cancelled = self.is_cancelled(self.me);
+        let own = self.all_standing().map(|it| &it.note).filter(|it| it.author == self.me);
+        let copies = own.filter(|it| stands_for_another(it) && is_cancelled(&it.id()));
+        let separate = |copy: &Arc<Note>| {
+            self.pick(&copy.ends).map(|it| it.note.clone()).find(|it| !is_cancelled(&it.id()))
+        };
+        copies.filter_map(separate).collect()
+    }
+
+    /// Whether an alert of this author's has been cancelled, in any call.
+    fn is_cancelled(&self, author: DeviceId) -> impl Fn(&NoteId) -> bool {
+        let own = self.all().filter(move |it| it.note.author == author);
         let cancels = own.clone().filter(|it| it.note.body == Body::End);
         let told = own.clone().filter(|it| self.cancel_of(it.note.id()).is_some());
         let cancelled = cancels
             .flat_map(|it| &it.note.ends)
             .filter_map(|id: &NoteId| self.get(*id))
             .chain(told);
-        let standing = own.filter(|it| it.is_standing_alert()).map(|it| &it.note);
-        let is_cancelled = |id: &NoteId| match self.get(*id) {
+        move |id| match self.get(*id) {
             Some(held) => cancelled.clone().any(|it| it.note.is_twin(&held.note)),
             None => self.has_had(*id),
-        };
-        let is_over = |it: &&Arc<Note>| {
-            is_cancelled(&it.id()) && (!stands_for_another(it) || it.ends.iter().all(is_cancelled))
-        };
-        standing.filter(is_over).cloned().collect()
+        }
     }
 
     pub(crate) fn end_twins(&mut self, now: Time, author: DeviceId) {

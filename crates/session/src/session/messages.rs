@@ -3,6 +3,8 @@
 //! listeners have had time to be missed, and a gateway that it depends on has aired it.
 
 mod delivery;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -109,16 +111,7 @@ impl Session {
         }
         *count += 1;
         let until = Until::Said(*count);
-        let queued = Queued {
-            until,
-            message,
-            said: 0,
-            state: MessageState::Queued,
-            stretch: None,
-            went_back_to: None,
-            delivery: Delivery::default(),
-            shunned_since: None,
-        };
+        let queued = Queued::new(until, message);
         sink.send(queued.report(branch_id));
         queue.push_back(queued);
         if !std::mem::replace(is_played, true) {
@@ -263,7 +256,7 @@ impl Session {
             }
             self.audience.dismiss(id, queued.until);
         }
-        queued.follow_listeners(view, is_heard);
+        queued.follow_listeners(self.device, view, is_heard);
         is_heard.then_some(id)
     }
 
@@ -282,14 +275,28 @@ impl Session {
 }
 
 impl Queued {
+    fn new(until: Until, message: Message) -> Self {
+        Self {
+            until,
+            message,
+            said: 0,
+            state: MessageState::Queued,
+            stretch: None,
+            went_back_to: None,
+            delivery: Delivery::default(),
+            shunned_since: None,
+        }
+    }
+
     /// Once listeners are back, goes back over what they may have lost. A newcomer hears none of that.
-    fn follow_listeners(&mut self, view: Arc<View>, is_heard: bool) {
+    fn follow_listeners(&mut self, me: DeviceId, view: Arc<View>, is_heard: bool) {
         self.stretch.iter_mut().for_each(|it| it.to = it.to.max(self.said));
         if !is_heard {
             return self.stretch.iter_mut().for_each(|it| it.has_lost_listeners = true);
         }
         let has_newcomer = |old: &Arc<View>| {
-            !Arc::ptr_eq(old, &view) && view.seats.iter().any(|it| old.seat(&it.device).is_none())
+            let mut others = view.seats.iter().filter(|it| it.device != me);
+            !Arc::ptr_eq(old, &view) && others.any(|it| old.seat(&it.device).is_none())
         };
         let to = self.stretch.as_ref().map_or(self.said, |it| it.to);
         if let Some(before) = self.stretch.take_if(|it| has_newcomer(&it.view)) {
@@ -300,7 +307,9 @@ impl Queued {
                 self.delivery.skip_outage(|it| is_new(it) || has_left(it));
             }
             self.delivery.handle_newcomers(new.collect());
-            self.said = to;
+            if std::mem::replace(&mut self.said, to) < to {
+                self.delivery.skip_repeat();
+            }
         }
         if let Some(Stretch { from, .. }) = self.stretch.take_if(|it| it.has_lost_listeners) {
             let back =

@@ -105,6 +105,11 @@ impl Delivery {
         self.has_gap |= !self.latest.iter().all(has_hung_up);
     }
 
+    /// What was taken back will not go out again after all.
+    pub fn skip_repeat(&mut self) {
+        self.has_gap = true;
+    }
+
     /// They are owed only what follows.
     pub fn handle_newcomers(&mut self, new: BTreeSet<DeviceId>) {
         let is_new = |it: &DeviceId| new.contains(it);

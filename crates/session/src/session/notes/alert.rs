@@ -78,6 +78,9 @@ impl Session {
     /// Takes the latest alert to every call, if it is stranded.
     pub(super) fn review_alert(&mut self, cx: &mut Context) {
         self.unite_alerts(cx);
+        for alert in cx.peer.board().displaced() {
+            self.copy_alert(cx, &alert, |call_id| call_id == alert.call_id);
+        }
         let mut own = self.own_alerts(cx);
         let latest = own.last().map(|it| it.note.clone());
         own.retain(|it| latest.as_ref().is_some_and(|latest| it.note.is_twin(latest)));
