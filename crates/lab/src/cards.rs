@@ -16,10 +16,9 @@ pub fn channel(call: CallIndex) -> Channel {
     format!("CH-{call}").parse().expect("short and plain")
 }
 
-/// The call of one of those channels.
-pub fn call_of(channel: &Channel) -> CallIndex {
-    let number = channel.name().as_str().strip_prefix("CH-").and_then(|it| it.parse().ok());
-    number.expect("the run has no other channels")
+/// The call of a channel, if it is one of those.
+pub fn call_of(channel: &Channel) -> Option<CallIndex> {
+    channel.name().as_str().strip_prefix("CH-")?.parse().ok()
 }
 
 /// The card of `peer`. Its key is the same whatever the channels.

@@ -475,6 +475,9 @@ pub enum Sabotage {
     /// A call's list for an order leaves out the dropped.
     #[cfg(feature = "sabotage")]
     ListOnlyTheSeated,
+    /// An order's count goes by the office's list, whatever deputies have done since.
+    #[cfg(feature = "sabotage")]
+    CountWithoutThePlan,
     /// A call that asks always has more to do.
     #[cfg(feature = "sabotage")]
     SpinInACall,

@@ -107,7 +107,7 @@ impl<S: Sink> Actor<S> {
         let count = OrderCount::of(held, peer.roll());
         let id = held.order.id();
         for team in &count.teams {
-            let Some(call) = team.channel.as_ref().map(cards::call_of) else { continue };
+            let Some(call) = team.channel.as_ref().and_then(cards::call_of) else { continue };
             for (who, _, answer) in &team.people {
                 let reply = match answer {
                     Answer::Lacks => Reply::Lacks,

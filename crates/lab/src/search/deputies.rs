@@ -3,6 +3,7 @@
 //! Everybody talks on all their channels. Some devices are *heedless*: they never hang up, so only the others' plans
 //! keep sound from them. Each frame is judged by what its speaker held when it spoke.
 
+mod orders;
 mod rules;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,6 +12,7 @@ use muster_node::{Channel, DeviceId, Frame, Peer, Placing, PlanEdit};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use self::orders::Dispatch;
 use self::rules::{Knowledge, Person};
 use super::{FailedSeed, SearchResults};
 use crate::cards;
@@ -56,6 +58,8 @@ struct Shift {
     /// What each device held in each of the last ticks since its start, oldest first.
     held: BTreeMap<PeerIndex, VecDeque<Knowledge>>,
     loss: Option<String>,
+    /// Only the seeds of orders have any.
+    dispatch: Option<Dispatch>,
 }
 
 /// Plays the shift of `seed`.
@@ -63,15 +67,19 @@ pub fn play(seed: u64, options: Options) -> SearchResults {
     let mut shift = Shift::new(seed, options);
     shift.pass(FORMING);
     for _ in 0..shift.dice.random_range(6..=16) {
-        let step = shift.step();
-        if options.timeline.is_some() {
-            crate::say::say!("tick {}: {step}", shift.ticks);
+        let steps =
+            [Some(shift.step()), shift.dispatch(Dispatch::step), shift.dispatch(Dispatch::step)];
+        for step in steps.into_iter().flatten() {
+            if options.timeline.is_some() {
+                crate::say::say!("tick {}: {step}", shift.ticks);
+            }
+            *shift.counts.entry(step).or_default() += 1;
         }
-        *shift.counts.entry(step).or_default() += 1;
         let ticks = *[0, 1, 3, 10, 20, 40].choose(&mut shift.dice).expect("there are some");
         shift.pass(ticks);
     }
     let stall = shift.settle();
+    let unordered = stall.is_none().then(|| shift.settle_orders()).flatten();
     let stranded = stall.is_none().then(|| shift.close()).flatten();
     let wrong = shift
         .leak
@@ -79,6 +87,8 @@ pub fn play(seed: u64, options: Options) -> SearchResults {
         .map(|it| ("secrecy", it))
         .into_iter()
         .chain(shift.loss.take().map(|it| ("disk", it)))
+        .chain(shift.dispatch.take().and_then(|it| it.wrong))
+        .chain(unordered.map(|it| ("orders", it)))
         .chain(stranded.map(|it| ("stranded", it)))
         .chain(stall.map(|it| ("progress", it)));
     let wrong = Vec::from_iter(wrong.map(|(kind, detail)| (kind.to_owned(), detail)));
@@ -142,13 +152,16 @@ impl Shift {
             leak,
             held: BTreeMap::new(),
             loss: None,
+            dispatch: super::invent::ORDER_SEEDS.contains(&seed).then(|| Dispatch::new(seed)),
         };
+        (0..DEPUTIES).for_each(|deputy| _ = shift.dispatch(|it, shift| it.hand_out(shift, deputy)));
         (0..peers).for_each(|peer| shift.switch_on(peer));
         shift.site.make(&format!("0-{}", peers - 1), "snapshot");
         shift
     }
 
     fn switch_on(&mut self, peer: PeerIndex) {
+        self.dispatch.iter_mut().for_each(|it| it.forget(peer));
         match self.introducer.map(|it| (it, self.site.address(it))) {
             Some((introducer, _)) if introducer == peer => {}
             Some((_, address)) => self.site.operate(peer, |it, _| it.add_typed(address)),
@@ -246,6 +259,7 @@ impl Shift {
                 all.drain(..all.len().saturating_sub(SAVED_AFTER));
                 all.push_back(now);
             }
+            self.dispatch(Dispatch::watch);
             for (listener, frame) in self.site.advance(TICK).take_plays() {
                 let Some(number) = frame.payload.first_chunk().map(|it| u32::from_le_bytes(*it))
                 else {

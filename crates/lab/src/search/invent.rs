@@ -47,7 +47,7 @@ const CROWDS: (u64, f64, Range<usize>) = (1_000_000_000_000, 0.004, CROWD + 1..C
 /// Seeds from this on, and no others, mix guests with card holders and revoke cards.
 const FIRST_GUEST_SEED: u64 = 100_000_000_000_000;
 /// These have guests too, and are all on a channel, to which orders are sent.
-const ORDER_SEEDS: Range<u64> = 7_000_000_000_000_000..8_000_000_000_000_000;
+pub(super) const ORDER_SEEDS: Range<u64> = 7_000_000_000_000_000..8_000_000_000_000_000;
 
 /// A call of more members shares out its work. Faults soon take one just above that back and forth.
 pub(super) const CROWD: usize = 128;

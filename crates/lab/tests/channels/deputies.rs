@@ -312,3 +312,21 @@ fn those_shifts_notice_a_device_that_talks_to_the_excluded() {
         (0..8).any(|seed| play(seed, options).failures.values().any(|it| it.kind == "secrecy"))
     );
 }
+
+const WITH_ORDERS: u64 = 7_000_000_000_000_000;
+
+#[test]
+fn no_count_is_false_and_no_order_is_lost_or_comes_back_in_random_shifts() {
+    for_seeds(0..12, |seed| {
+        let failures = play(WITH_ORDERS + seed, Options::default()).failures;
+        let mut kinds = failures.values().flat_map(|it| &it.kinds);
+        assert!(kinds.all(|it| it == "progress"), "{failures:?}");
+    });
+}
+
+#[test]
+fn those_shifts_notice_a_count_that_leaves_out_the_moved() {
+    let options = Options { sabotage: Some(Sabotage::CountWithoutThePlan), ..Options::default() };
+    let failures = (0..60).flat_map(|seed| play(WITH_ORDERS + seed, options).failures);
+    assert!(failures.into_iter().any(|(_, it)| it.detail.contains("is complete on")));
+}

@@ -114,6 +114,11 @@ impl Peer {
 
     /// Who is expected on each channel.
     pub fn roll(&self) -> &Roll {
+        #[cfg(feature = "sabotage")]
+        if self.who.probe.breaks(crate::Sabotage::CountWithoutThePlan) {
+            let roll = || Roll::new(self.card(), Plan::default().read(&self.notices));
+            return self.planning.roll.get_or_init(roll);
+        }
         self.planning.roll.get_or_init(|| Roll::new(self.card(), self.plan()))
     }
 

@@ -20,6 +20,16 @@ pub struct Person {
 }
 
 impl Person {
+    /// As the office's list has them.
+    pub fn listed(device: DeviceId, on_card: Vec<Channel>) -> Self {
+        Self { device, on_card, given_by: None }
+    }
+
+    /// As one who has only deeds knows them.
+    pub fn walk_in(&self) -> Self {
+        Self { on_card: Vec::new(), ..*self }
+    }
+
     pub fn of(peer: &Peer) -> Self {
         let credential = peer.card().map(|card| card.credential());
         let on_card = credential.map(|it| it.channels.clone()).unwrap_or_default();

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use muster_node::{Card, Channel, Frame, Newcomer, Peer, Placing, PlanEdit};
+use muster_node::{Card, Channel, Frame, Newcomer, Peer, Placing, PlanEdit, Right, Teams};
 use muster_session::session::ControlRequest;
 
 use super::Incident;
@@ -22,6 +22,14 @@ impl Incident {
             self.enrol(deputy, &authority.commission(own, roster, &Default::default()));
         }
         self
+    }
+
+    /// Restarts `peer` with a new card, which may give orders and lists these `teams`.
+    pub fn let_give_orders(&mut self, peer: PeerIndex, teams: &Teams) -> &mut Self {
+        let card = self.sim.hosts[peer].card.take().expect("it has a card");
+        let rights = [Right::Orders].into_iter().collect();
+        self.sim.hosts[peer].card = Some(self.authority().warrant(card, rights, teams));
+        self.restart(&peer.to_string(), "intact")
     }
 
     /// Restarts `peer` with a program that takes no deed which would make it hang up.
