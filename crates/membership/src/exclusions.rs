@@ -3,6 +3,8 @@
 //! That is an opinion, as a notice is, but it leaves no bar. The excluded get no sound and no seat, and count as
 //! silent, so a majority that knows drops them. See `journal/deputies.md`.
 
+mod tips;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +12,8 @@ use std::time::Duration;
 use muster_base::{DeviceId, Digest, Time, ms};
 use muster_org::{Channel, Credential, Grounds, Issuer, Notices, Out, Pass, Plan, Summary};
 
+use self::tips::{Telling, Tips};
+pub(crate) use self::tips::{Tip, TipList};
 use crate::View;
 
 /// How long an excluded member has to hang up, or to show a new pass, before a leader asks for its drop.
@@ -18,6 +22,8 @@ const GRACE: Duration = ms(2_000);
 #[derive(Default)]
 pub(crate) struct Exclusions {
     plan: Plan,
+    pub telling: Telling,
+    pub tips: Tips,
     /// Since when each seat has been known to be excluded.
     since: BTreeMap<DeviceId, Time>,
     /// What [`Self::has`] has found of members, and with which view and notices. Each frame asks about every listener.
@@ -106,6 +112,17 @@ impl Exclusions {
     /// Whether a device whose id begins so is out.
     pub fn is_out_by_start(&self, it: Setting, start: impl AsRef<[u8]>) -> bool {
         self.plan.read(it.notices).is_out_by_start(start.as_ref())
+    }
+
+    /// What a guest is to be told of `view`.
+    pub fn tips_for(&self, it: Setting, view: &View) -> Vec<Tip> {
+        let seated = view.seats.iter().map(|seat| (seat.device, Some(seat.since)));
+        let dropped =
+            view.absent.iter().filter(|gone| gone.dropped).map(|gone| (gone.device, None));
+        let excluded = seated.chain(dropped).filter(|(device, _)| self.has(it, device));
+        // Guests are warned of a notice with the notice itself.
+        let out = |device| self.out(it, &device).filter(|why| *why != Out::Noticed);
+        excluded.map(|(device, since)| Tip { device, since, out: out(device) }).collect()
     }
 
     /// `device` has shown its card.

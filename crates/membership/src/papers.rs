@@ -17,6 +17,7 @@ use muster_net::CROWD;
 use muster_org::{Credential, Notice, NoticeList, NoticeRange, Notices, Summary};
 use serde::{Deserialize, Serialize};
 
+use crate::exclusions::TipList;
 use crate::presence::Reach;
 use crate::tuning::{PAGE_PATIENCE, SHOW_AFTER, SHOW_AGAIN, SHOW_EVERY};
 
@@ -48,6 +49,10 @@ pub(crate) enum Papers {
     Share(Share),
     /// Asks for the next page of the set with this summary, or says that the sender has had it all.
     Shared(Summary, Option<NoticeRange>),
+    /// Whom the deputies' plan keeps out, for a guest.
+    Tips(TipList),
+    /// The sender has had the list with this number.
+    Tipped(u32),
 }
 
 /// Some of a set of notices, and where the receiver should go on from, unless that was all.

@@ -88,6 +88,9 @@ impl Team {
         let init = || ann.command(&["init", &card, "--replace"]).output().unwrap().status.code();
         wait(|| init() == Some(status));
         drop(anns);
+        let anns = ann.up(&[]);
+        wait(|| ann.words(&["status"]).contains("Text from revoked Wes"));
+        drop(anns);
         ann.run(&["init", &card, "--replace"]).fails(status, reason);
     }
 }

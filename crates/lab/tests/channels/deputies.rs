@@ -83,6 +83,40 @@ fn a_guest_gives_up_the_lead_when_somebody_is_excluded_so_that_tickets_can_be_gi
     });
 }
 
+/// Peers 0 and 1 have cards, and the other three are guests of 0, who is a deputy. 1 heeds no deed.
+fn among_guests(seed: u64) -> Incident {
+    let mut site = Incident::by_hand_with(5, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+    site.issue_cards("0,1", &[MED]).commission("0", &[]).make_heedless(1).show_lan("0,1", 0);
+    site.go_up("0,1").becomes_call_of("0,1", SOON);
+    let ticket = site.invite(0);
+    site.join("2-4", &ticket).becomes_call_of("0-4", SOON).advance(2_000);
+    site
+}
+
+#[test]
+fn guests_keep_their_sound_from_the_excluded_and_help_to_drop_it() {
+    for_seeds(0..4, |seed| {
+        let mut site = among_guests(seed);
+        match seed % 2 {
+            0 => _ = site.edit(0, PlanEdit::Revoke("K1".into())),
+            _ => _ = site.assign(0, "1", &[], &[MED]),
+        }
+        site.advance(200).listen().advance(1_000);
+        assert!((2..5).all(|guest| site.gap(1, guest) >= 900));
+        site.becomes_call_of("0,2-4", 2 * SOON).advance(SOON);
+        assert!(site.is_call_of("0,2-4") && site.are_apart("0,2-4", "1"));
+    });
+}
+
+#[test]
+fn guests_talk_again_to_whoever_is_moved_back() {
+    for_seeds(0..4, |seed| {
+        let mut site = among_guests(seed);
+        site.assign(0, "1", &[], &[MED]).advance([500, 6_000][seed as usize % 2]);
+        site.assign(0, "1", &[MED], &[]).becomes_call_of("0-4", 4 * SOON);
+    });
+}
+
 #[test]
 fn a_closing_ends_a_seat_that_shows_nothing_even_if_it_has_opened_the_call() {
     for_seeds(0..4, |seed| {

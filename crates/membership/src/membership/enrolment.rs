@@ -25,11 +25,11 @@ use self::sharing::Sharing;
 use self::twin::Twin;
 use self::warning::Warnings;
 use super::Membership;
-use crate::exclusions::{Exclusions, Setting};
+use crate::exclusions::{Exclusions, Setting, Tip, TipList};
 use crate::message::Message;
 use crate::papers::{Acquaintances, PAGE_BYTES, Papers, Showing};
 use crate::record::{Callsigns, RecordItem};
-use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_AGAIN};
+use crate::tuning::{FEW, MOVE_AGAIN, SHOW_AFTER, SHOW_AGAIN};
 use crate::{Motion, Output, Refusal, Standing, View, ViewNumber};
 
 /// A paper is often the first word on its link, and with the proof of that counts as so many tries.
@@ -104,7 +104,46 @@ impl Membership {
     /// Why `device` is out of its organisation, if we know that it is.
     pub fn out(&self, device: &DeviceId) -> Option<Out> {
         let warned = self.warning_of(device).map(|_| Out::Noticed);
-        warned.or_else(|| self.enrolment.exclusions.out(self.plan_setting()?, device))
+        let planned = || self.enrolment.exclusions.out(self.plan_setting()?, device);
+        warned.or_else(planned).or_else(|| self.tip_about(device)?.out)
+    }
+
+    /// What another organisation's card holder has told us of `device`.
+    fn tip_about(&self, device: &DeviceId) -> Option<&Tip> {
+        let tip = self.enrolment.exclusions.tips.about(self.view()?, device)?;
+        (*device != self.me.0 && !self.has_card(device)).then_some(tip)
+    }
+
+    /// Tells the guests whom the plan keeps out. In a large call the first few card holders do.
+    fn give_tips(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let Some(setting) = self.plan_setting() else { return };
+        let tips = self.enrolment.exclusions.tips_for(setting, view);
+        if tips.is_empty() && self.enrolment.exclusions.telling.list.number == 0 {
+            return;
+        }
+        let others = self.presence.seats().iter().filter(|seat| seat.device != self.me.0);
+        let guests =
+            others.filter(|seat| !self.has_card(&seat.device) && !self.shuts_out(&seat.device));
+        let guests = guests.map(|seat| (seat.voice, seat.in_touch)).collect();
+        let seniors = self.presence.seats().iter().take_while(|seat| seat.device != self.me.0);
+        let tells = |it: &&crate::presence::Reach| {
+            it.in_touch && self.has_card(&it.device) && !self.shuts_out(&it.device)
+        };
+        let is_ours = seniors.filter(tells).nth(FEW / 2).is_none();
+        for guest in self.enrolment.exclusions.telling.poll(now, tips, guests, is_ours) {
+            let list = self.enrolment.exclusions.telling.list.clone();
+            self.send(now, net, guest, Message::Papers(Papers::Tips(list)));
+        }
+    }
+
+    fn handle_tips(&mut self, now: Time, net: &mut dyn Net, teller: Holder, list: TipList) {
+        let Some(view) = self.view().filter(|it| it.seat_of(teller).is_some()).cloned() else {
+            return;
+        };
+        let (number, is_believed) = (list.number, !self.shuts_out(&teller.0));
+        self.enrolment.exclusions.tips.take(&view, teller, list, is_believed);
+        self.stirred = true;
+        self.send(now, net, teller.1, Message::Papers(Papers::Tipped(number)));
     }
 
     /// The same for a host, of whom a line has only the start of the id.
@@ -134,6 +173,7 @@ impl Membership {
     /// Whether the deputies' plan keeps `device` out of this call.
     pub fn excludes(&self, device: &DeviceId) -> bool {
         self.plan_setting().is_some_and(|it| self.enrolment.exclusions.has(it, device))
+            || self.tip_about(device).is_some()
     }
 
     /// The guests of a channel's call, if the plan keeps out anybody whom `view` remembers. They cannot know that.
@@ -150,6 +190,10 @@ impl Membership {
     /// Whether it would still do so, if `device` were given a seat for this `pass`.
     pub(super) fn plan_refuses(&self, device: &DeviceId, pass: Option<&Pass>) -> bool {
         self.plan_setting().is_some_and(|it| self.enrolment.exclusions.refuses(it, device, pass))
+            || self
+                .tip_about(device)
+                .and(self.view())
+                .is_some_and(|view| self.enrolment.exclusions.tips.refuse(view, device, pass))
     }
 
     /// Whether the plan leaves this device no place here, so that it is to hang up.
@@ -259,6 +303,7 @@ impl Membership {
                 let seated = view.seats.iter().map(|seat| seat.device);
                 let excluded = seated.filter(|it| *it != self.me.0 && self.excludes(it)).collect();
                 self.enrolment.exclusions.review(now, excluded);
+                self.give_tips(now, net, view);
                 self.introduce_ourselves(now, net, view);
                 let is_rested =
                     now >= self.enrolment.rests_until || !self.papers_can_wait(now, net, view);
@@ -383,6 +428,10 @@ impl Membership {
                 return self.handle_warnings(now, net, (device, from), notices);
             }
             Papers::Warned(subjects) => return self.handle_warned(from, &subjects),
+            Papers::Tips(list) => return self.handle_tips(now, net, (device, from), list),
+            Papers::Tipped(number) => {
+                return self.enrolment.exclusions.telling.handle_receipt(from, number);
+            }
             Papers::Share(share) => return self.handle_share(now, net, (device, from), share),
             Papers::Shared(summary, wanted) => {
                 return self.handle_shared(now, net, from, (summary, wanted));
@@ -426,6 +475,8 @@ impl Membership {
             | Papers::Warned(_)
             | Papers::Share(_)
             | Papers::Shared(..)
+            | Papers::Tips(_)
+            | Papers::Tipped(_)
             | Papers::NoCard => {}
         }
     }

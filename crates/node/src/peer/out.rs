@@ -27,7 +27,9 @@ impl Peer {
         let issuer = calls().map(|it| it.issuer(device)).find(|it| *it != Issuer::Unknown);
         // No stranger's notice counts against one whom our own organisation vouches for.
         let warned = (issuer.is_none() && self.warnings.revokes(device)).then_some(Out::Noticed);
-        warned.or_else(|| self.plan().out(device, issuer.unwrap_or_default()))
+        let planned = || self.plan().out(device, issuer.unwrap_or_default());
+        let tipped = || calls().filter(|_| issuer.is_none()).find_map(|it| it.out(device));
+        warned.or_else(planned).or_else(tipped)
     }
 
     /// Those in a call who are out. They cannot hear what [`Self::speak`] sends.

@@ -4,12 +4,13 @@
 //! notes, orders, screens, commands and the log. See `journal/out-is-out.md`.
 
 use muster_base::{DeviceId, Name};
+use serde::{Deserialize, Serialize};
 
 use super::{Reading, Topic};
 use crate::{Act, Card, Deed, DeedId, Period};
 
 /// Why a device is out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Out {
     /// The office has revoked it. Only this can never end, so only this leads to a bar, or to erasing.
     Noticed,

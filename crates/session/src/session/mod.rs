@@ -119,6 +119,8 @@ pub struct Session {
     questions: Questions,
     /// Whether somebody has refused this device's card as revoked, and no channel has seated it since.
     is_disowned: bool,
+    /// See [`Self::review_authors`].
+    out_authors: std::collections::BTreeSet<DeviceId>,
     /// Why each call that has put this device out did so, by name, until it has a seat there again.
     put_out: BTreeMap<String, Failure>,
     /// How the call that ended last went wrong.
@@ -195,6 +197,7 @@ impl Session {
             plan: Default::default(),
             questions: Questions::default(),
             is_disowned: false,
+            out_authors: Default::default(),
             put_out: BTreeMap::new(),
             failure: None,
             log,

@@ -1,5 +1,7 @@
 //! What the person meets when this device is out of its organisation.
 
+use std::collections::BTreeSet;
+
 use muster_node::{Context, Out, Refusal};
 
 use super::Session;
@@ -24,6 +26,12 @@ impl Session {
     /// Whether it is. It then shows no text, position or replay.
     pub(super) fn is_shut(&self, cx: &Context) -> bool {
         self.own_out(cx).is_some()
+    }
+
+    /// Finds the authors of held notes who are out. This run may never have seen them seated.
+    pub(super) fn review_authors(&mut self, cx: &Context) {
+        let authors = BTreeSet::from_iter(cx.peer.board().all().map(|it| it.note.author));
+        self.out_authors = authors.into_iter().filter(|it| cx.peer.out(it).is_some()).collect();
     }
 
     pub(super) fn refuse_if_out(&self, cx: &Context) -> Result<(), Failure> {

@@ -96,6 +96,7 @@ impl Session {
             self.host.erase_secrets(cx);
         }
         cx.peer.review_watch();
+        self.review_authors(cx);
         if self.is_shut(cx) {
             self.stop_replay();
             self.standby.positions.forget_others();

@@ -243,9 +243,13 @@ impl Session {
         said: Option<&Name>,
     ) -> Somebody {
         let said = if *device == self.device { Some(&self.name) } else { said };
-        match self.notes.people.get(&call_id) {
+        let who = match self.notes.people.get(&call_id) {
             Some(people) => people.name(device, said),
             None => super::People::default().name(device, said),
+        };
+        match self.out_authors.contains(device) {
+            true => Somebody { subject: format!("revoked {}", who.name), ..who },
+            false => who,
         }
     }
 }

@@ -1,0 +1,116 @@
+//! Guests hold no plan, so card holders tell them whom it keeps out of their call.
+//!
+//! As with a warning, a guest then keeps its sound from that device, and counts it as silent. But a move can be undone
+//! after the teller has gone, so a tip is about one seat, and is not saved. See `journal/out-is-out.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use muster_base::{DeviceId, Incarnation, Time, ms};
+use muster_book::Line;
+use muster_keys::Holder;
+use muster_org::{Out, Pass};
+use serde::{Deserialize, Serialize};
+
+use crate::{View, ViewNumber};
+
+/// A guest that has not answered is told again after so long.
+const REPEAT: Duration = ms(500);
+
+/// One device that the plan keeps out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tip {
+    pub device: DeviceId,
+    /// The view that has seated it, unless it has been dropped.
+    pub since: Option<ViewNumber>,
+    /// None if it is only off this channel.
+    pub out: Option<Out>,
+}
+
+/// All of one teller's tips. Each list replaces those with lower numbers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TipList {
+    pub number: u32,
+    pub tips: Vec<Tip>,
+}
+
+/// The teller's part.
+#[derive(Default)]
+pub(crate) struct Telling {
+    pub list: TipList,
+    /// The list that each guest was last sent, and when unless it has answered.
+    sent: BTreeMap<Incarnation, (u32, Option<Time>)>,
+}
+
+/// The guest's: the last list of each teller, with the life that has sent it.
+#[derive(Default)]
+pub(crate) struct Tips(BTreeMap<DeviceId, (Incarnation, TipList)>);
+
+impl Telling {
+    /// Takes today's `tips`, and gives those of the `guests` who are to be sent the list now. Unless it `is_ours` to
+    /// tell, that is only to correct what they have had from us.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        tips: Vec<Tip>,
+        mut guests: Vec<(Incarnation, bool)>,
+        is_ours: bool,
+    ) -> Vec<Incarnation> {
+        if self.list.tips != tips {
+            self.list = TipList { number: self.list.number + 1, tips };
+        }
+        self.sent.retain(|voice, _| guests.iter().any(|(it, _)| it == voice));
+        let number = self.list.number;
+        guests.retain(|(voice, is_in_touch)| match self.sent.get(voice) {
+            _ if !is_in_touch => false,
+            Some((sent, at)) => *sent != number || at.is_some_and(|at| now - at >= REPEAT),
+            None => is_ours && !self.list.tips.is_empty(),
+        });
+        self.sent.extend(guests.iter().map(|(voice, _)| (*voice, (number, Some(now)))));
+        guests.into_iter().map(|(voice, _)| voice).collect()
+    }
+
+    pub fn handle_receipt(&mut self, from: Incarnation, number: u32) {
+        self.sent.get_mut(&from).filter(|it| it.0 == number).into_iter().for_each(|it| it.1 = None);
+    }
+}
+
+impl Tips {
+    /// Takes a member's list. One whom we shut out can only take back what it has said.
+    pub fn take(
+        &mut self,
+        view: &View,
+        (teller, voice): Holder,
+        mut list: TipList,
+        is_believed: bool,
+    ) {
+        let (from, held) = self.0.entry(teller).or_insert((voice, TipList::default()));
+        if *from != voice || held.number < list.number {
+            list.tips.retain(|it| it.device != teller && (is_believed || held.tips.contains(it)));
+            list.tips.truncate(2 * crate::MAX_MEMBERS);
+            (*from, *held) = (voice, list);
+        }
+        let is_listed = |it: &DeviceId| view.seat(it).is_some() || view.absentee(it).is_some();
+        self.0.retain(|teller, (_, list)| {
+            is_listed(teller) || list.tips.iter().any(|it| is_listed(&it.device))
+        });
+    }
+
+    /// The tip that keeps `device` out of `view`. One who is out gets no other seat while its teller is there to say otherwise.
+    pub fn about(&self, view: &View, device: &DeviceId) -> Option<&Tip> {
+        self.0.iter().find_map(|(teller, (_, list))| {
+            let tip = list.tips.iter().find(|it| it.device == *device)?;
+            let is_that_seat = view.seat(device).is_none_or(|seat| Some(seat.since) == tip.since);
+            (is_that_seat || tip.out.is_some() && view.seat(teller).is_some()).then_some(tip)
+        })
+    }
+
+    /// Whether `device` is to be refused a seat. Only card holders can judge a `pass` that it has not had before.
+    pub fn refuse(&self, view: &View, device: &DeviceId, pass: Option<&Pass>) -> bool {
+        let is_new =
+            |it: &Pass| Line::of_pass(it.given_by()).links() != view.lines.of(device.into());
+        let tellers = self.0.iter().filter(|(teller, _)| view.seat(teller).is_some());
+        let mut tips = tellers.flat_map(|(_, (_, list))| &list.tips);
+        tips.any(|it| it.device == *device && (it.out.is_some() || !pass.is_some_and(is_new)))
+    }
+}
