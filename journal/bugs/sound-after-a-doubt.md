@@ -22,4 +22,5 @@ And the call's audience counts that moment as the gain of a listener: older soun
 **Wrong guesses.** The second place cannot be reached by a person's tap, which needs a seat: a test that tried was given up. And the third test at first failed with and without the fix, because the lab went on talking for that peer.
 It was shown to fail again, once that was put right.
 
-**What stays.** A device learns whom it shuts out when it speaks or gets a key. A doubt that begins and ends with neither, during one stall of a pipe, is not noticed.
+**A fourth way, mended later.** A device noted whom it shut out only when it spoke or got a key. So a doubt or an exclusion that began and ended during one stall of a pipe was not noticed.
+It now notes that whenever its membership has looked at its state, which walks the members anyway. The test is `sound_that_waited_in_a_pipe_does_not_reach_whoever_was_shut_out_and_let_back_meanwhile`.

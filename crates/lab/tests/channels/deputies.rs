@@ -118,6 +118,28 @@ fn guests_talk_again_to_whoever_is_moved_back() {
 }
 
 #[test]
+fn sound_that_waited_in_a_pipe_does_not_reach_whoever_was_shut_out_and_let_back_meanwhile() {
+    let mut site = site(4, 0, &[3]);
+    site.advance(3_000).fall_silent().advance(1_000).assign(0, "3", &[], &[MED]);
+    let (device, during) = (site.device(0), site.advance(200).operate(0, |_, now| now));
+    let after = site.advance(300).assign(0, "3", &[MED], &[]).advance(200).operate(0, |_, now| now);
+    for (began, is_heard) in [(during, false), (after, true)] {
+        for _ in 0..15 {
+            site.advance(20).command(0, |peer, now, id| {
+                let sequence = muster_lab::record::next_sequence(&device, now);
+                _ = peer.speak(
+                    now,
+                    id,
+                    &muster_node::Frame { sequence, payload: vec![7; 80] },
+                    began,
+                );
+            });
+        }
+        assert_eq!(site.hears(3, 0), is_heard);
+    }
+}
+
+#[test]
 fn a_closing_ends_a_seat_that_shows_nothing_even_if_it_has_opened_the_call() {
     for_seeds(0..4, |seed| {
         let mut site = site(5, seed, &[4]);

@@ -300,8 +300,10 @@ impl Branch {
             self.pass_events(now, shared, actions);
         }
         self.output_turns.settle();
-        // The audience must know the moment, though nobody is talking.
-        if !self.media.to_let_back(|device| !self.membership.may_hear(device)).is_empty() {
+        // The audience must know who has been shut out, and until when, though nobody is talking.
+        if self.membership.take_advanced()
+            || !self.media.to_let_back(|device| !self.membership.may_hear(device)).is_empty()
+        {
             self.shut_out(now);
         }
     }

@@ -166,6 +166,11 @@ impl Membership {
             || self.doubts(device)
     }
 
+    /// Whether anybody may have lost the right to hear, since this was last asked.
+    pub fn take_advanced(&mut self) -> bool {
+        std::mem::take(&mut self.has_advanced)
+    }
+
     /// Whether `device` may hear what is said here.
     pub fn may_hear(&self, device: &DeviceId) -> bool {
         #[cfg(feature = "sabotage")]
