@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::OrderId;
+use muster_node::{DeviceId, OrderId};
 
 use super::script::Script;
 use super::spans::Spans;
 use super::witness::Life;
 use super::{Micros, NEVER};
-use crate::record::entry::RecordEntry;
+use crate::record::entry::{Note, RecordEntry};
 use crate::record::orders::OrderMemo;
 use crate::record::{CallIndex, PeerIndex};
 
@@ -20,7 +20,12 @@ pub struct OrderBook {
     memos: BTreeMap<(PeerIndex, OrderId), Vec<OrderNote>>,
     /// The same for counts, by team.
     counts: BTreeMap<(CallIndex, OrderId), Vec<OrderNote>>,
+    /// Where in its record each peer has first had each notice that it had at that time.
+    notices: BTreeMap<(PeerIndex, DeviceId, Micros), Place>,
 }
+
+/// A life, and an entry of it.
+type Place = (usize, usize);
 
 pub struct Given {
     pub sender: PeerIndex,
@@ -35,6 +40,7 @@ pub struct OrderNote {
     /// Just before its peer's next life begins.
     pub life_ends: Micros,
     pub memo: OrderMemo,
+    place: Place,
 }
 
 impl OrderBook {
@@ -44,7 +50,10 @@ impl OrderBook {
             for life in lives {
                 let next = script.peers[peer].restarts.get(life.number);
                 let life_ends = next.map_or(NEVER, |(at, _)| at - 1);
-                for (at, entry) in life.entries() {
+                for ((at, entry), place) in life.entries().zip((0..).map(|it| (life.number, it))) {
+                    if let RecordEntry::Note(_, Note::Warned(device)) = entry {
+                        book.notices.entry((peer, device, at)).or_insert(place);
+                    }
                     let RecordEntry::Order(id, memo) = entry else { continue };
                     let list = match memo {
                         OrderMemo::Counted(call, ..) | OrderMemo::Team(call, _) => {
@@ -52,7 +61,7 @@ impl OrderBook {
                         }
                         _ => book.memos.entry((peer, id)).or_default(),
                     };
-                    list.push(OrderNote { at, life_ends, memo });
+                    list.push(OrderNote { at, life_ends, memo, place });
                     if let OrderMemo::Wrote { only, ends } = memo {
                         book.written.insert(id, Given { sender: peer, at, only, ends });
                     }
@@ -60,6 +69,16 @@ impl OrderBook {
             }
         }
         book
+    }
+
+    /// Whether `peer` got the notice about `device` in the instant of `note`, and after it.
+    pub fn is_just_before_notice(
+        &self,
+        peer: PeerIndex,
+        note: &OrderNote,
+        device: DeviceId,
+    ) -> bool {
+        self.notices.get(&(peer, device, note.at)).is_some_and(|place| note.place < *place)
     }
 
     /// Each order that `peer` has had to do with.

@@ -26,6 +26,7 @@ found! {
     lab_resends_on_its_way_back;
     lab_moved_with_old_disks;
     lab_old_disk_lists_it_alone;
+    lab_order_in_the_instant_of_a_notice;
 }
 
 /// It takes a minute, so it has one seed. Its radio is too full for `time` and `progress`.

@@ -94,7 +94,11 @@ impl Trial<'_> {
             held.filter(|it| it.memo == OrderMemo::Held && it.at <= came).any(|it| {
                 let known = known_outcasts(self.case, holder, cast[holder].part.life_at(it.at));
                 let knew = known.get(&cast[who].device).copied().unwrap_or(NEVER);
-                knew > it.at.max(came - IN_FLIGHT)
+                // Within one instant, only the order of the record tells.
+                let knew_later = knew > it.at
+                    || knew == it.at
+                        && self.book.is_just_before_notice(self.peer(holder), it, cast[who].device);
+                knew_later && knew > came - IN_FLIGHT
             })
         };
         if !(0..cast.len()).filter(|it| *it != who).any(may_have_given) {
