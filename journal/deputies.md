@@ -28,7 +28,7 @@ and the roster. For each device the roster has a *wrapping key*, a hash of that 
 
 **The plan** is the set of deeds that a device holds. It only grows, and one function reads it with the office's notices. Nothing lasting follows from a deed: no bar, and no erasing. So the order of news cannot matter.
 
-1. A deed is void if the office has revoked its deputy. But a void closing still ends assignments, or yesterday's people would be back.
+1. A deed is void if the office has revoked its deputy ([since 0.9.0, no revocation is](out-is-out.md)). But a void closing still ends assignments, or yesterday's people would be back.
 2. A revocation is void if its subject has signed a Stand. No deputy voids another's deeds.
 3. The current period is the first that no closing names. An assignment of an earlier one has ended, unless every closing since has kept its channel.
 4. An *off* binds until a valid *on* of that device and channel names it, in whatever period. So it wins over whatever had not seen it. A closing lifts none: the command also signs an *on* for each whom it puts back on their card's channel.
