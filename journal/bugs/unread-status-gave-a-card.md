@@ -17,3 +17,4 @@ Making the cards and listing the unknown statuses was the other choice, and is w
 **Tests.** `a_status_or_a_title_that_cannot_be_read_is_never_taken_for_blank`. The older test of statuses no longer expects cards for `Gekündigt` and `Not very active`.
 
 **Cost.** A roster with statuses of its own, or in another language, must begin them with `Active` or `Inactive`. A title in another language is still not seen.
+Enrolling 6,000 again took 0.4 to 0.5 s in a test build, and 0.2 s in the release build of 0.8.0, on a busy machine. Like builds were not compared.
