@@ -19,7 +19,10 @@ At the size of 6,000, a move took up to 170 s to pass a carrier. Each sheet cost
 The exact test, whether a move still counts, lost: a notice can bring such a move back.
 
 **A ferry.** Members of a call tell each other their *sources*: the introducers that answer them and keep all. If a member shares none with us, we look at our ways out, which are our sources and our other calls.
-For each way the lowest id in the call that has it is the ferry, after a second and for as long as that lasts. Where all consult one carrier there is none.
+If no member says that it serves some way, we are its ferry after a second, or a little more the higher our id. Of two, the higher gives up. Where all consult one carrier there is none.
+
+At first everybody left each way to the lowest id that had it. A tester (a model) broke that in two ways: the lowest consulted both sites' carriers, or had never spoken with the needy member of a large call. Either way it saw no gap.
+**The wrong guess** was that those who share a way share a view. Now a device defers only to one that says it is a ferry.
 
 | Lost, on paper | Why |
 | --- | --- |

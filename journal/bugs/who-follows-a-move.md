@@ -6,8 +6,8 @@ Area: organisation. Status: fixed.
 
 | How it showed | Cause | Now |
 | --- | --- | --- |
-| `up --record` followed a move | Being up went before having no person | It stays out of a channel that is not on its card, as if it had left it. So that outlasts a restart, and `join` ends it |
+| `up --record` followed a move | Being up went before having no person | It joins a channel that is not on its card only after its operator has. A first mend saved that as a leave, which a tester showed to outlast a new card |
 | A period's end put somebody into a call that they had left | Gaining a channel counted as `join` | Only an assignment does |
-| A peer started with `join` ended when it was moved to another channel of its own card | It followed only to channels that it gained | It follows the assignment. If its last call lapses, it goes to its card's channels |
+| A peer started with `join` ended when it was moved to another channel of its own card | It followed only to channels that it gained | It follows its assignments, in whichever order they come. If its last call lapses, it goes to its card's channels |
 
 **Tests.** One for each, in `tests/commands/organisation/periods.rs`. **Cost.** None.

@@ -75,6 +75,10 @@ fn a_recorder_follows_no_move_even_after_a_restart_and_is_back_at_the_period_s_e
     recorder.exit();
     let _recorder = record();
     assert_eq!(places(&cy), ["out"]);
+    assert!(
+        !fs::read_to_string(cy.home.join("left-channels")).unwrap_or_default().contains("DIV C"),
+        "a new card may have it"
+    );
     dee.ask(&["close-period"]);
     wait(|| channels(&cy) == ["MED-1"] && places(&cy) == ["in"]);
 }

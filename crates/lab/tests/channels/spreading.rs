@@ -104,3 +104,39 @@ fn those_in_touch_have_their_part_of_a_sheet_of_six_thousand_first_and_one_deed_
     // The introducer keeps the record.
     site.within(20 * SOON, |it| it.advance(1_000).peer(1).unwrap().plan().deeds().count() == 6_006);
 }
+
+/// Whoever has the lowest id sees no gap in some of these.
+#[test]
+fn a_move_passes_between_two_introducers_through_a_call_of_which_one_member_consults_both() {
+    for both in 4..7 {
+        let mut site = site(0, &[&["A"], &["P1"], &["P2"], &["Z"], &["L"], &["L"], &["L"]], &[]);
+        let [here, there] = [1, 2].map(|step| 4 + (both - 4 + step) % 3);
+        let sites = [vec![0, 1, here, both], vec![3, 2, there, both], vec![4, 5, 6]];
+        site.drop_datagrams(move |from, to, _| {
+            !sites.iter().any(|it| it.contains(&from) && it.contains(&to))
+        });
+        consult(&mut site, [0, here, both], 1);
+        consult(&mut site, [3, there, both], 2);
+        site.show_lan("4-6", 0).go_up("0-6").becomes_call_of("4-6", 2 * SOON);
+        site.assign(0, "3", &[DIV], &[]).within(2 * SOON, |it| is_on(it, 3, DIV));
+    }
+}
+
+#[test]
+fn a_move_reaches_the_one_member_of_a_large_call_who_comes_late_and_has_no_introducer() {
+    let cards = [&[&["A"][..], &["BASE"]][..], &[&["B"][..]; 12]].concat();
+    for far in 2..14 {
+        let mut site = site(0, &cards, &[]);
+        let is_cut = move |one, other| one == 0 && other > 1 || one == 1 && other == far;
+        site.fall_silent().drop_datagrams(move |from, to, _| is_cut(from, to) || is_cut(to, from));
+        for peer in (0..14).filter(|it| *it != 1 && *it != far) {
+            consult(&mut site, [peer], 1);
+            site.go_up(&peer.to_string());
+        }
+        site.advance(SOON).assign(0, "0", &[DIV], &[]).advance(2 * SOON);
+        site.show_lan("2-13", 0)
+            .go_up(&far.to_string())
+            .within(SOON, |it| it.members(far).len() == 12);
+        site.assign(0, &far.to_string(), &[DIV], &[]).within(2 * SOON, |it| is_on(it, far, DIV));
+    }
+}

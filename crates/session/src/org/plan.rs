@@ -363,7 +363,8 @@ impl fmt::Display for PlanReport {
             }
             Self::Uncancelled { call_name } => write!(
                 f,
-                "{call_name} may not hear of the cancel, since you are off it. Have somebody there told, so that they clear your alert."
+                "{} may not hear of the cancel, since you are off it. Have somebody there told, so that they clear your alert.",
+                if call_name.is_empty() { "A call" } else { call_name }
             ),
             Self::Ended { period } => write!(
                 f,

@@ -180,17 +180,11 @@ impl Session {
         let selected = self.sound.as_ref().and_then(|sound| sound.talk().selected());
         // An open microphone does not go along.
         left.iter().for_each(|id| self.mute(*id));
-        // Whoever leaves a channel of their card has left it until they say otherwise. One that is not ends with its assignment.
+        // Whoever has left a channel that is not on their card has left only that assignment.
         lost.iter().filter(|it| !is_carded(it)).for_each(|it| self.stay_in(it));
-        if self.sound.as_ref().is_some_and(|sound| sound.is_unattended()) {
-            for channel in gained.iter().filter(|it| !is_carded(it)) {
-                self.stay_out(channel, false).into_iter().for_each(|it| self.tell_once_begun(it));
-            }
-            return gained.iter().for_each(|it| self.ask_at_once(it));
-        } else if !self.stays_up && left.is_empty()
-            || self.is_stopping
-            || self.next_review.is_none()
-        {
+        lost.iter().chain(gained).for_each(|it| self.ask_at_once(it));
+        let is_bound = self.is_unattended() || !self.stays_up && left.is_empty();
+        if is_bound || self.is_stopping || self.next_review.is_none() {
             return;
         }
         let is_next =
@@ -199,8 +193,10 @@ impl Session {
         let has_another = self.calls.iter().any(|(id, call)| call.is_shown() && !left.contains(id));
         let has_lapsed =
             lost.iter().any(|it| !(is_carded(it) || cx.peer.plan().is_off(&self.device, it)));
-        if next.is_empty() && has_lapsed && !(self.stays_up || has_another) {
-            next.extend(card.channels().iter().filter(|it| !self.has_left(it)));
+        // The move that says where to go may have come first.
+        if next.is_empty() && !(self.stays_up || has_another) {
+            let is_next = |it: &&Channel| !is_carded(it) || has_lapsed && !self.has_left(it);
+            next.extend(card.channels().iter().filter(is_next));
         }
         for channel in &next {
             if !self.is_on(channel) {

@@ -87,6 +87,19 @@ impl Session {
         self.standby.left.contains_key(channel)
     }
 
+    /// Whether it is a recorder or a gateway.
+    pub(super) fn is_unattended(&self) -> bool {
+        self.sound.as_ref().is_some_and(|sound| sound.is_unattended())
+    }
+
+    /// A device with no person goes where a deputy has put it only once its operator has.
+    fn is_meant_to_be_on(&self, cx: &Context, channel: &Channel) -> bool {
+        let is_carded =
+            || cx.peer.card().is_some_and(|it| it.credential().channels.contains(channel));
+        !self.has_left(channel)
+            && (!self.is_unattended() || is_carded() || self.standby.asked.contains_key(channel))
+    }
+
     /// Notes that the person has asked for `channel` again.
     pub(super) fn stay_in(&mut self, channel: &Channel) {
         self.standby.changed |= self.standby.left.remove(channel).is_some();
@@ -117,7 +130,7 @@ impl Session {
             if self.on(channel).is_some_and(|(_, call)| call.view.is_some()) {
                 self.standby.asked.insert(channel.clone(), (cx.now, FIRST_REST));
             } else if !self.is_on(channel)
-                && !self.standby.left.contains_key(channel)
+                && self.is_meant_to_be_on(cx, channel)
                 && asked.is_none_or(|(at, rest)| cx.now >= at + rest)
             {
                 let rest = asked.map_or(FIRST_REST, |(_, rest)| LONGEST_REST.min(2 * rest));
@@ -135,7 +148,7 @@ impl Session {
             let place = match call {
                 Some((_, call)) if call.is_waiting() => ChannelPlace::Waiting,
                 Some(_) => ChannelPlace::In,
-                None if self.stays_up && !self.standby.left.contains_key(channel) => {
+                None if self.stays_up && self.is_meant_to_be_on(cx, channel) => {
                     ChannelPlace::Refused
                 }
                 None => ChannelPlace::Out,

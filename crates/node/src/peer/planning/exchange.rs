@@ -83,6 +83,8 @@ struct Partner {
     sources: Option<Sources>,
     /// The edition that it has had.
     has: Option<u32>,
+    /// That in which our stance last changed, if it knows an earlier one. It is stirred for that whatever its terms.
+    must_have: Option<u32>,
     /// When it is next stirred, and how often it has been in vain.
     stir: Option<(Time, u32)>,
     /// The last edition of which it has told us.
@@ -126,8 +128,14 @@ impl Exchange {
     /// Whoever we want more of is asked again. Call [`Self::set_partners`] next.
     pub fn set_stance(&mut self, now: Time, stance: Stance) {
         let old = std::mem::replace(&mut self.stance, stance);
-        if old.sources != self.stance.sources {
-            self.news.add_sources();
+        if old.sources != self.stance.sources || old.keeps != self.stance.keeps {
+            self.news.add_stance();
+            let told = self.partners.iter_mut().filter(|(it, _)| is_a_member(it));
+            for (_, partner) in
+                told.filter(|(_, it)| it.has.is_some() || it.offers.is_some() || it.stir.is_some())
+            {
+                partner.must_have = Some(self.news.edition());
+            }
         }
         if old.keeps != self.stance.keeps || old.keeps == Keeps::Own && old.own != self.stance.own {
             for (contact, partner) in &self.partners {
@@ -146,8 +154,10 @@ impl Exchange {
     }
 
     pub fn set_partner(&mut self, now: Time, contact: Contact, terms: Terms) {
-        let (keeps, scope, sources, has, stir, offers, question, owes) = Default::default();
-        let new = Partner { terms, keeps, scope, sources, has, stir, offers, question, owes };
+        let (keeps, scope, sources, has, must_have, stir, offers, question, owes) =
+            Default::default();
+        let new =
+            Partner { terms, keeps, scope, sources, has, must_have, stir, offers, question, owes };
         let partner = self.partners.entry(contact).or_insert(new);
         let old = std::mem::replace(&mut partner.terms, terms);
         partner.has.take_if(|has| old.is_out != terms.is_out || !self.news.reaches(*has));
@@ -158,7 +168,8 @@ impl Exchange {
         {
             partner.has = Some(edition);
         }
-        if partner.has != Some(edition) && terms.is_stirred && partner.stir.is_none() {
+        let is_stirred = terms.is_stirred || partner.has < partner.must_have;
+        if partner.has != Some(edition) && is_stirred && partner.stir.is_none() {
             partner.stir = Some((now, 0));
             self.stirs.insert((now, contact));
         }
@@ -168,9 +179,13 @@ impl Exchange {
         &self.stance.own
     }
 
-    /// Whether `partner` has said that it keeps every deed.
-    pub fn keeps_all(&self, partner: &Contact) -> bool {
-        self.partners.get(partner).is_some_and(|it| it.keeps == Keeps::All)
+    pub fn keeps(&self) -> Keeps {
+        self.stance.keeps
+    }
+
+    /// What `partner` has last said.
+    pub fn keeps_of(&self, partner: &Contact) -> Keeps {
+        self.partners.get(partner).map(|it| it.keeps).unwrap_or_default()
     }
 
     pub fn knows(&self, contact: &Contact) -> bool {

@@ -11,7 +11,7 @@ use muster_base::{Time, ms};
 use muster_org::{MAX_CHANNELS, Scope};
 
 use super::exchange::{Keeps, Sources, Stance, Terms, start_of};
-use crate::{Card, Contact, DeviceId, Peer};
+use crate::{Card, Contact, Peer};
 
 /// How often a device with deeds looks for new partners.
 const REVIEW_EVERY: Duration = ms(250);
@@ -21,6 +21,8 @@ const PER_PARTNER: Duration = Duration::from_micros(40);
 const FEW: usize = 8;
 /// A gap that lasts so long is no mere session on its way up.
 const GAP_LASTS: Duration = ms(1_000);
+/// Those with higher ids wait longer, so that one ferry mostly spares the rest. Twice as many set out after each such time.
+const DOUBLING: Duration = ms(400);
 /// The most channels in a scope, which is to fit a datagram. Calls by ticket may add some to those of the card.
 const IN_SCOPE: usize = MAX_CHANNELS + 8;
 
@@ -92,18 +94,23 @@ impl Peer {
     fn stance(&mut self, now: Time, calls: &[Vec<Contact>]) -> Stance {
         let (me, planning) = (self.device(), &self.planning);
         let introducers = self.introducing.iter().flat_map(|it| it.answering());
-        let keepers = introducers.filter(|it| planning.exchange.keeps_all(it)).map(|it| it.device);
+        let keepers = introducers
+            .filter(|it| planning.exchange.keeps_of(it) == Keeps::All)
+            .map(|it| it.device);
         let keepers = BTreeSet::from_iter(keepers.chain(planning.keeps_all.then_some(me)));
         let sources = Sources::from_iter(keepers.iter().map(start_of).take(FEW));
         // Whoever counts the teams must know of every move.
         let is_in_charge = |card: &Card| card.is_deputy() || card.has_teams();
         let keeps_all = planning.keeps_all || self.card().is_some_and(is_in_charge);
-        let has_gap = !keeps_all && calls.iter().any(|it| self.is_on_an_edge(&sources, it, calls));
+        let edges = calls.iter().filter(|it| !keeps_all && self.is_on_an_edge(&sources, it, calls));
+        let rank = edges.map(|call| call.iter().filter(|it| it.device < me).count()).min();
         let since = &mut self.planning.reviews.gap_since;
-        *since = has_gap.then(|| since.unwrap_or(now));
-        let keeps = match *since {
+        *since = rank.map(|_| since.unwrap_or(now));
+        let keeps = match since.zip(rank) {
             _ if keeps_all => Keeps::All,
-            Some(since) if now - since >= GAP_LASTS => Keeps::Live,
+            Some((since, rank)) if now - since >= GAP_LASTS + DOUBLING * (rank + 1).ilog2() => {
+                Keeps::Live
+            }
             _ => Keeps::Own,
         };
         let in_calls = self.calls.branches().filter_map(|it| it.membership.channel());
@@ -112,8 +119,9 @@ impl Peer {
         Stance { own: Scope::Of(me, channels.collect()), keeps, sources }
     }
 
-    /// Whether somebody in `call` shares none of our `sources`, and we have the lowest id of those in it who have
-    /// some way out: a source, or another of the `calls`.
+    /// Whether somebody in `call` shares none of our `sources`, and we have a way out of it that no member is known to
+    /// serve: a source, or another of the `calls`. Nobody is left to do that unless they say that they do, since they
+    /// may not see the gap. Of two ferries the one with the higher id gives up.
     fn is_on_an_edge(&self, sources: &Sources, call: &[Contact], calls: &[Vec<Contact>]) -> bool {
         let (me, exchange) = (self.device(), &self.planning.exchange);
         let is_apart = |member: &&Contact| match exchange.sources_of(member) {
@@ -121,17 +129,20 @@ impl Peer {
             None => sources.is_empty(),
         };
         let apart = Vec::from_iter(call.iter().filter(is_apart));
+        let serves = |it: &&Contact| match exchange.keeps_of(it) {
+            Keeps::Live => it.device < me || exchange.keeps() == Keeps::Own,
+            keeps => keeps == Keeps::All,
+        };
+        let servers = Vec::from_iter(call.iter().filter(serves));
         let by_source = |source| {
             let has_it =
-                |it: &Contact| exchange.sources_of(it).is_some_and(|it| it.contains(source));
-            apart.iter().any(|it| start_of(&it.device) != *source)
-                && !call.iter().any(|it| it.device < me && has_it(it))
+                |it: &&Contact| exchange.sources_of(it).is_some_and(|it| it.contains(source));
+            apart.iter().any(|it| start_of(&it.device) != *source) && !servers.iter().any(has_it)
         };
         let here = BTreeSet::from_iter(call.iter().map(|it| it.device));
         let by_call = |other: &Vec<Contact>| {
-            let (both, beyond): (Vec<DeviceId>, Vec<_>) =
-                other.iter().map(|it| it.device).partition(|it| here.contains(it));
-            !beyond.is_empty() && both.iter().all(|it| *it > me)
+            let there = BTreeSet::from_iter(other.iter().map(|it| it.device));
+            !there.is_subset(&here) && servers.iter().all(|it| !there.contains(&it.device))
         };
         !apart.is_empty() && (sources.iter().any(by_source) || calls.iter().any(by_call))
     }

@@ -14,7 +14,7 @@ const REMEMBERED: usize = 16_384;
 /// Each item is one more *edition*.
 #[derive(Default)]
 pub struct News {
-    /// Each deed with its source. None says that this device's own sources have changed.
+    /// Each deed with its source. None says that this device's sources have changed, or how much it keeps.
     items: VecDeque<Option<(DeedId, Option<Contact>)>>,
     forgotten: u32,
     /// With the edition before the item.
@@ -65,7 +65,7 @@ impl News {
         self.push(Some((id, from)), concerns);
     }
 
-    pub fn add_sources(&mut self) {
+    pub fn add_stance(&mut self) {
         self.push(None, vec![Concern::Members]);
     }
 
