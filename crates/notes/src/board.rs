@@ -1,5 +1,6 @@
 //! The notes that a device holds, of all its calls, and who has yet to get each.
 
+mod afar;
 mod cancels;
 mod changes;
 mod doubted;

@@ -221,7 +221,7 @@ fn a_text_from_a_dead_spot_arrives_though_its_author_has_been_moved_meanwhile() 
     note(&mut site, 4, NoteRequest::Text("From a dead spot".into()));
     site.assign(0, "4", &[DIV], &[MED]).advance(SOON).heal().advance(4 * SOON);
     assert!(deeds(&mut site, 4) > 0);
-    muster_known::issue("A move leaves notes behind", "the text is lost", || {
+    muster_known::issue("A move leaves texts behind", "the text is lost", || {
         assert!(site.peer(1).unwrap().board().all().count() > 0, "the text is lost");
     });
 }
@@ -235,9 +235,19 @@ fn the_cancel_of_an_alert_reaches_the_channel_that_its_sender_was_moved_off() {
     site.assign(0, "3,4", &[DIV], &[MED]).advance(SOON);
     note(&mut site, 4, NoteRequest::CancelAlert);
     site.advance(4 * SOON);
-    muster_known::issue("A move leaves notes behind", "the alert stands", || {
-        assert!(!stands(&mut site), "the alert stands");
-    });
+    assert!(!stands(&mut site), "the alert stands");
+}
+
+#[test]
+fn the_cancel_of_an_alert_reaches_a_reader_who_was_moved_and_is_out_of_reach_for_a_while() {
+    let mut site = site(5, 0, &[]);
+    let stands = |it: &mut Incident| it.peer(3).unwrap().board().all().any(|it| it.stands());
+    note(&mut site, 4, NoteRequest::Alert);
+    site.within(SOON, stands);
+    site.assign(0, "2,3", &[DIV], &[MED]).advance(SOON).split(&["0,1,4", "2,3"]);
+    note(&mut site, 4, NoteRequest::CancelAlert);
+    assert!(stands(site.advance(SOON)));
+    site.heal().within(8 * SOON, |it| !stands(it));
 }
 
 #[test]

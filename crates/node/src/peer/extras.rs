@@ -9,7 +9,7 @@ use muster_net::{Delivery, Net};
 use serde::{Deserialize, Serialize};
 
 use super::notices::NOTICES;
-use super::planning::PLAN;
+use super::planning::{CANCELS, PLAN};
 use super::{Branch, Peer};
 
 /// The most bytes in one.
@@ -97,6 +97,7 @@ impl Peer {
         match extra.kind {
             kind if !self.may_pass(&from, kind) => {}
             PLAN => _ = self.handle_plan_word(now, from, &extra.bytes),
+            CANCELS => self.handle_cancel(now, from, &extra.bytes),
             NOTICES => self.handle_notice_word(now, from, &extra.bytes),
             super::orders::KIND => self.orders.exchange.handle(from, &extra.bytes),
             _ => self.skipped_extras += 1,

@@ -2,6 +2,7 @@
 //!
 //! `journal/deputies.md` tells the story.
 
+mod cancels;
 mod exchange;
 mod partners;
 mod walk_ins;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use muster_base::{Time, ms, wire};
 use muster_org::{Act, Deed, Desk, DeskError, Plan, PlanEdit, Reading, Roll};
 
+pub(super) use self::cancels::CANCELS;
 use self::exchange::Exchange;
 pub use self::walk_ins::{Offered, WalkIns};
 use super::{Action, Branch, Kept, Peer};
@@ -38,6 +40,7 @@ pub(super) struct Planning {
     untold: Option<Vec<Deed>>,
     tells_at: Time,
     reviews: partners::Reviews,
+    cancels: cancels::Cancels,
     /// See [`Peer::roll`].
     roll: OnceCell<Roll>,
 }
@@ -223,6 +226,7 @@ impl Peer {
         let is_due = now >= self.planning.reviews.due_at();
         if is_due {
             self.review_partners(now);
+            is_stirred |= self.send_cancels(now);
         }
         if is_stirred || is_due {
             let is_out = |it: &&Branch| {

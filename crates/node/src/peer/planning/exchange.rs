@@ -21,7 +21,7 @@ use self::news::{Hearer, News};
 use self::pull::{Pull, Wants};
 use self::receipts::Receipts;
 use self::words::{FETCHED, LISTED, PlanAnswer, PlanQuestion, PlanSaying, sum};
-pub use self::words::{Keeps, PlanWord, Sources, start_of};
+pub use self::words::{IdStart, Keeps, PlanWord, Sources, start_of};
 use crate::{Contact, MAX_EXTRA, Way};
 
 /// The bytes that a device gives to all its partners: 100 kbit/s.
