@@ -1,6 +1,7 @@
 // A call for help is the page's duty until the peer shows that it has saved it.
 
-import { confirm } from "./dialogs.js";
+import { confirm, isPrompting } from "./dialogs.js";
+import { alertWords, keepAlertWords } from "./drafts.js";
 import { find, findButton } from "./draw.js";
 import { isHandset } from "./secret.js";
 
@@ -39,6 +40,8 @@ export function wireAlert(parent, send, call) {
       question: call ? `Raise an alert on ${call.name}?` : "Raise an alert?",
       detail: "It sounds for everybody until they acknowledge it. Your microphone stays as it is.",
       prompt: "What is wrong, if there is time",
+      keepWords: (text) =>
+        keepAlertWords({ device: holder?.device ?? "", call: call?.id ?? null, text }),
       grave: {
         verb: "Raise the alert",
         act: (text) => send({ note: [call?.id ?? null, text ? { alert_saying: text } : "alert"] }),
@@ -79,6 +82,7 @@ export function pursueAlerts({ me, calls, notes, ending }, send) {
     settle(true);
   }
   holder = { device: notes.device, name: me };
+  if (alertWords()?.device !== notes.device) keepAlertWords(null);
   for (const call of isLost ? [...unraised] : []) {
     send({ note: [calls.some(({ id }) => id === call) ? call : null, worded ?? "alert"] });
   }
@@ -96,6 +100,27 @@ export function orphanedAlert() {
   const detail = "That alert may never have gone out, and the device is now somebody else's.";
   const choices = [{ verb: "OK", act: () => (orphan = "") }];
   return orphan ? [{ id: "orphan", mood: "bad", headline, detail, choices }] : [];
+}
+
+/**
+ * Words whose question was taken down, as by a restart or a ring.
+ * @param {Scene} scene @param {Send} send @returns {ShownCard[]}
+ */
+export function interruptedAlert({ calls, notes }, send) {
+  const words = alertWords();
+  if (!words || isPrompting() || words.device !== (notes.device || holder?.device)) return [];
+  const discard = () => keepAlertWords(null);
+  const raise = () => {
+    const call = calls.find(({ id }) => id === words.call)?.id ?? null;
+    send({ note: [call, { alert_saying: words.text }] });
+    discard();
+  };
+  const choices = [
+    { verb: "Raise it", act: raise },
+    { verb: "Discard", act: discard },
+  ];
+  const headline = "You have NOT raised this alert:";
+  return [{ id: "interrupted", mood: "bad", headline, detail: words.text, choices }];
 }
 
 /** @param {boolean} isDone */

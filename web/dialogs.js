@@ -13,7 +13,22 @@ const [confirmation, invitation, safety] = [
   findAs(document, "#safety", HTMLDialogElement),
 ];
 const typed = findAs(confirmation, "input", HTMLInputElement);
-typed.onkeyup = ({ key }) => key === "Enter" && findButton(confirmation, ".danger").click();
+/** Takes the words in that box as they change, and "" once the person has answered. */
+let keep = (/** @type {string} */ _words) => {};
+typed.oninput = () => keep(typed.value.trim());
+typed.onkeydown = (event) => {
+  if (event.key !== "Enter" || event.repeat || event.isComposing) return;
+  event.preventDefault();
+  findButton(confirmation, ".danger").click();
+};
+// A phone's keys would cover the answers, so they come up only for a tap on the box.
+typed.onpointerdown = () => {
+  if (typed.inputMode !== "none") return;
+  typed.inputMode = "text";
+  typed.blur();
+};
+confirmation.addEventListener("submit", () => keep(""));
+addEventListener("keydown", ({ key }) => key === "Escape" && confirmation.open && keep(""));
 /** The call whose codes are up, as it was then. @type {CallScene | undefined} */
 let compared;
 
@@ -45,17 +60,24 @@ export function show(dialog, condition) {
 }
 
 /**
- * `grave` is what cannot be undone. With a `prompt`, the person may type some words for it.
- * @param {{question: string, detail: string, grave: Choice | undefined, other?: Choice | undefined, prompt?: string, applies: Applies}} asking
+ * `grave` is what cannot be undone. With a `prompt`, the person may type some words for it, which
+ * `keepWords` has as they come, since the question may be taken down before it is answered.
+ * @param {{question: string, detail: string, grave: Choice | undefined, other?: Choice | undefined, prompt?: string, keepWords?: typeof keep, applies: Applies}} asking
  */
-export function confirm({ question, detail, grave, other, prompt = "", applies }) {
+export function confirm({ question, detail, grave, other, prompt = "", keepWords, applies }) {
+  keep = keepWords ?? (() => {});
   Object.assign(typed, { value: "", hidden: !prompt, placeholder: prompt, ariaLabel: prompt });
   write(find(confirmation, "h2"), question);
   write(find(confirmation, "p"), detail);
   offer(findButton(confirmation, ".danger"), grave);
   offer(findButton(confirmation, ".primary"), other);
   show(confirmation, applies);
+  typed.inputMode = "none";
+  typed.focus({ preventScroll: true });
 }
+
+/** Whether a question with a box for words is up. */
+export const isPrompting = () => confirmation.open && !typed.hidden;
 
 /** Shows `next` in the place of whatever is up. @param {HTMLDialogElement} [next] */
 export function turnTo(next) {

@@ -15,18 +15,22 @@
  */
 
 /**
- * An order that has been sent, and that its peer has not shown.
+ * An order or a cancel that has been sent, and that its peer has not shown.
  * @typedef {object} SentOrder
  * @property {string} id
  * @property {string} device
  * @property {string} text
  * @property {string} to
  * @property {string | undefined} replaced
+ * @property {string} [reach] The channels of the one that it replaces.
+ * @property {string} [cancels] The order that it ends, if it is a cancel.
  * @property {string[]} known The orders that cannot be this one.
  * @property {boolean} doubted
  */
 
-const [KEY, ORDERS] = ["words", "orders"];
+/** @typedef {{device: string, call: string | null, text: string}} AlertWords */
+
+const [KEY, ORDERS, ALERT] = ["words", "orders", "alert-words"];
 
 /** @returns {{device: string, all: Words[]}} */
 const load = () => JSON.parse(localStorage.getItem(KEY) ?? "null") ?? { device: "", all: [] };
@@ -106,4 +110,21 @@ export const sentOrders = () => JSON.parse(localStorage.getItem(ORDERS) ?? "[]")
 export function updateOrders(change) {
   const [kept, next] = [sentOrders(), change(sentOrders())].map((it) => JSON.stringify(it));
   if (next && next !== kept) localStorage.setItem(ORDERS, next);
+}
+
+/** What has been typed for an alert that is neither raised nor given up. @returns {AlertWords | null} */
+export const alertWords = () => JSON.parse(localStorage.getItem(ALERT) ?? "null");
+
+/** @param {AlertWords | null} words */
+export function keepAlertWords(words) {
+  if (words?.text) localStorage.setItem(ALERT, JSON.stringify(words));
+  else localStorage.removeItem(ALERT);
+}
+
+/** All the words that only this browser has, and that go when the device changes hands. */
+export function allUnsent() {
+  const order = document.querySelector("#orders input");
+  const typed = order instanceof HTMLInputElement ? [{ text: order.value }] : [];
+  const all = [alertWords(), ...sentOrders(), ...typed, ...load().all];
+  return [...new Set(all.flatMap((it) => it?.text.trim() || []))];
 }

@@ -60,3 +60,9 @@ export function drawList(parent, template, items, key, draw) {
 export function idOf(item) {
   return item.id;
 }
+
+/** The start of somebody's words, within a sentence of the page's. @param {string} text */
+export function quote(text) {
+  const letters = [...text];
+  return `“\u2068${letters.slice(0, 60).join("")}${letters.length > 60 ? "…" : ""}\u2069”`;
+}

@@ -1,6 +1,6 @@
 // Alerts, replay, the roll call and positions. The cards stay up whatever else is open.
 
-import { orphanedAlert, wireAlert } from "./alert.js";
+import { interruptedAlert, orphanedAlert, wireAlert } from "./alert.js";
 import { confirm, show } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 import { hint } from "./hint.js";
@@ -73,7 +73,7 @@ export function wireNotes(send, unsentOrders) {
   function drawCards() {
     if (!scene) return;
     const theirs = notes.cards.map(withActs);
-    const cards = [...orphanedAlert(), ...theirs];
+    const cards = [...orphanedAlert(), ...interruptedAlert(scene, send), ...theirs];
     const unsent = [...unsentOrders(), ...texts.cards(scene)];
     cards.splice(cards.findLastIndex(({ mood }) => mood === "bad") + 1, 0, ...unsent);
     const pile = find(document, "#cards");

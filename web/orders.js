@@ -2,14 +2,16 @@
 
 import { confirm, show } from "./dialogs.js";
 import { sentOrders, updateOrders } from "./drafts.js";
-import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
+import { drawList, find, findAs, findButton, idOf, quote, write } from "./draw.js";
 import { openMicrophone } from "./sound.js";
 
+/** @import { SentOrder } from "./drafts.js" */
 /** @import { Card, OrderRequest, OrdersScene, Scene, StandingOrder } from "./scene.js" */
 /** @import { Send, ShownCard } from "./types.js" */
 
 /** The longest voice, and the peer's sample rate. */
 const [LONGEST_S, RATE] = [15, 16_000];
+const OVERTAKEN = "The order that you were replacing is over. This is now a new one.";
 
 /** @type {OrdersScene} */
 export const NO_ORDERS = { waiting: [], may_send: false, standing: [] };
@@ -26,6 +28,10 @@ export function wireOrders(send, showProblem) {
   let orders = NO_ORDERS;
   /** The order that the next takes the place of. @type {string | undefined} */
   let replaced;
+  /** That one's channels. */
+  let reach = "";
+  /** Whether it has ended by itself, so that the form is now for a new order. */
+  let isOvertaken = false;
   /** What has been recorded, and what stops a recording. @type {Int16Array | undefined} */
   let voice;
   /** @type {(() => void) | undefined} */
@@ -39,35 +45,60 @@ export function wireOrders(send, showProblem) {
   doubt();
 
   const open = () => show(dialog, (scene) => scene.orders.may_send);
-  findButton(document, "#command").onclick = open;
+  findButton(document, "#command").onclick = () => {
+    if (!words.value) [replaced, isOvertaken] = [undefined, false];
+    drawDialog();
+    open();
+  };
   findButton(dialog, ".close").onclick = () => dialog.close();
   dialog.addEventListener("close", () => stop?.());
 
-  /** @param {{question: string, detail: string, verb: string}} asking @param {Exclude<OrderRequest, "list">} request */
-  function ask({ question, detail, verb }, request) {
-    dialog.close();
+  /** @param {Omit<SentOrder, "id" | "device" | "doubted">} sent */
+  const noteSent = (sent) =>
+    updateOrders((all) => [...all, { ...sent, device, id: crypto.randomUUID(), doubted: false }]);
+
+  /**
+   * The question stays up only while the order that it `ends` stands.
+   * @param {{question: string, detail: string, verb: string, ends: string | undefined}} asking
+   * @param {Exclude<OrderRequest, "list">} request
+   */
+  function ask({ question, detail, verb, ends }, request) {
+    for (const open of document.querySelectorAll("dialog")) open.close();
     const act = () => {
       const isNew = "send" in request;
       if (isNew) {
         before = orders.standing.map(idOf);
-        const sent = { device, text: words.value, to: channels.value, replaced, known: before };
-        updateOrders((all) => [...all, { ...sent, id: crypto.randomUUID(), doubted: false }]);
-      }
+        noteSent({ text: words.value, to: channels.value, replaced, reach, known: before });
+      } else
+        noteSent({ text: detail, to: "", replaced: undefined, known: [], cancels: ends ?? "" });
       send({ orders: [request, isNew && voice ? inBase64(voice) : null] });
       // The question closes after this.
       setTimeout(open);
     };
-    confirm({ question, detail, grave: { verb, act }, applies: (scene) => scene.orders.may_send });
+    const applies = (/** @type {Scene} */ { orders: { may_send, standing } }) =>
+      may_send && (!ends || standing.some(({ id }) => id === ends));
+    confirm({ question, detail, grave: { verb, act }, applies });
   }
+
+  /** @param {string} id @param {string} text */
+  const askToCancel = (id, text) =>
+    ask(
+      { question: "Cancel this order?", detail: text, verb: "Cancel the order", ends: id },
+      { cancel: { names: [id], source: null } },
+    );
+
+  const replacedOrder = () => orders.standing.find(({ id }) => id === replaced);
 
   form.onsubmit = (event) => {
     event.preventDefault();
     const to = channels.value.split(/[,;]/).flatMap((name) => name.trim() || []);
-    const whom = to.join(", ") || (replaced ? "those who had the last" : "everybody");
+    const old = replacedOrder();
+    const whom = to.join(", ") || (old && reach) || "everybody";
     const replaces = replaced ? [replaced] : null;
     const order = { text: words.value, to: to.length > 0 ? to : null, replaces };
-    const question = `Send this order to ${whom}?`;
-    ask({ question, detail: words.value, verb: "Send the order" }, { send: order });
+    const ending = old && `END ${quote(old.text)} for ${reach || "everybody"}, and send`;
+    const question = `${ending ?? "Send"} this order${voice ? " and its voice" : ""} to ${whom}?`;
+    ask({ question, detail: words.value, verb: "Send the order", ends: replaced }, { send: order });
   };
 
   findButton(form, ".record").onclick = async () => {
@@ -91,10 +122,13 @@ export function wireOrders(send, showProblem) {
     submit.disabled = Boolean(stop);
     write(submit, replaced ? "Replace" : "Send");
     channels.placeholder = replaced ? "The same" : "Everybody";
+    const [old, note] = [replacedOrder(), find(dialog, ".replacing")];
+    note.hidden = !old && !isOvertaken;
+    write(note, old ? `This takes the place of ${quote(old.text)}` : OVERTAKEN);
   }
 
   /** @param {HTMLElement} element @param {StandingOrder} order */
-  function drawStanding(element, { id, heading, text, count, teams, more }) {
+  function drawStanding(element, { id, heading, text, to, count, teams, more }) {
     write(find(element, "h3"), heading);
     write(find(element, ".words"), text);
     write(find(element, ".count"), count);
@@ -108,14 +142,11 @@ export function wireOrders(send, showProblem) {
     replace.ariaPressed = String(replaced === id);
     replace.onclick = () => {
       replaced = replaced === id ? undefined : id;
+      [reach, isOvertaken] = [to.join(", "), false];
       if (replaced) words.focus();
       drawDialog();
     };
-    findButton(element, ".cancel").onclick = () =>
-      ask(
-        { question: "Cancel this order?", detail: text, verb: "Cancel the order" },
-        { cancel: { names: [id], source: null } },
-      );
+    findButton(element, ".cancel").onclick = () => askToCancel(id, text);
   }
 
   function drawDialog() {
@@ -126,12 +157,18 @@ export function wireOrders(send, showProblem) {
   /** @param {Card[]} waiting */
   function drawWaiting([first, ...rest]) {
     const section = find(document, "#order");
+    const wasHidden = section.hidden;
     section.hidden = !first;
     if (!first) return;
     write(find(section, "h2"), first.headline);
     write(find(section, ".words"), first.detail);
     write(find(section, ".more"), rest.length ? `${rest.length} more to come.` : "");
     const answer = findButton(section, "button");
+    if (answer.dataset.means !== first.id || wasHidden) {
+      // Each is read from its top, and no key that was meant for the last answers it.
+      for (const frame of [find(document, "main"), document.body]) frame.scrollTop = 0;
+      answer.blur();
+    }
     answer.dataset.means = first.id;
     answer.onclick = () => send({ note: [null, { acknowledge: first.id }] });
   }
@@ -142,30 +179,42 @@ export function wireOrders(send, showProblem) {
       all.filter((sent) => {
         const news = orders.standing.filter((it) => it.count && !sent.known.includes(it.id));
         const isShown = news.some((it) => !sent.doubted || it.text.trim() === sent.text.trim());
-        return sent.device === device && !isShown;
+        const stands = orders.standing.some(({ id }) => id === sent.cancels);
+        return sent.device === device && (sent.cancels ? stands : !isShown);
       }),
     );
   }
 
-  /** One for each order that the peer may never have got. @returns {ShownCard[]} */
+  /** One for each order or cancel that the peer may never have got. @returns {ShownCard[]} */
   function cards() {
     const doubted = sentOrders().filter((it) => it.doubted);
-    return doubted.map(({ id, text, to, replaced: old }) => {
+    return doubted.map(({ id, text, to, replaced: old, reach: oldReach = "", cancels }) => {
       const discard = () => updateOrders((all) => all.filter((it) => it.id !== id));
       const edit = () => {
-        [words.value, channels.value, replaced] = [text, to, old];
+        [words.value, channels.value, replaced, reach] = [text, to, old, oldReach];
+        followReplaced();
         drawDialog();
         open();
       };
-      const choices = device ? [{ verb: "Open it", act: edit }] : [];
+      const again = cancels
+        ? { verb: "Cancel it again", act: () => askToCancel(cancels, text) }
+        : { verb: "Open it", act: edit };
+      const choices = device ? [again] : [];
       return {
         id,
         mood: "doubtful",
-        headline: "This ORDER may NOT have been sent:",
+        headline: `This ORDER may NOT have been ${cancels ? "cancelled" : "sent"}:`,
         detail: text,
         choices: [...choices, { verb: "Discard", act: discard }],
       };
     });
+  }
+
+  /** Words that were meant for one order's channels do not become an order to everybody. */
+  function followReplaced() {
+    if (!replaced || replacedOrder()) return;
+    [replaced, isOvertaken] = [undefined, true];
+    channels.value ||= reach;
   }
 
   /** @param {Scene} scene */
@@ -176,10 +225,11 @@ export function wireOrders(send, showProblem) {
     const isSent = (/** @type {StandingOrder} */ it) => it.count && !before?.includes(it.id);
     if (before && orders.standing.some(isSent)) {
       before = voice = replaced = undefined;
+      isOvertaken = false;
       form.reset();
       dialog.scrollTop = 0;
     }
-    if (!orders.standing.some(({ id }) => id === replaced)) replaced = undefined;
+    if (device) followReplaced();
     find(document, "#command").hidden = !orders.may_send;
     drawWaiting(orders.waiting);
     drawDialog();

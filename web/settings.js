@@ -2,7 +2,8 @@
 
 import { focusTalk } from "./button.js";
 import { ask, confirm, drawCode, turnTo } from "./dialogs.js";
-import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
+import { allUnsent } from "./drafts.js";
+import { drawList, find, findAs, findButton, idOf, quote, write } from "./draw.js";
 import { connect } from "./line.js";
 import { showPlan, showPlanProblem, wirePlan } from "./plan.js";
 import { greyPicture, SEVERAL, scan, textOf } from "./scan.js";
@@ -99,7 +100,10 @@ export function wireSettings(sendGesture, showProblem) {
   function askToEndShift() {
     if (!dialog.open) return;
     const detail = "It hangs up, and forgets your card and calls. The log stays, with the texts.";
-    ask("End your shift?", detail, { verb: "End shift", act: () => send("end_shift") });
+    const [first, ...rest] = allUnsent();
+    const more = rest.length ? `, and ${rest.length} more` : "";
+    const loss = first ? `This has NOT been sent, and is deleted: ${quote(first)}${more}. ` : "";
+    ask("End your shift?", loss + detail, { verb: "End shift", act: () => send("end_shift") });
   }
 
   /** @param {string} loss */
@@ -189,8 +193,10 @@ function draw({ shift, deputy, walk_in, handsets, buttons }, send) {
     send({ add_handset: name.value });
     name.value = "";
   };
-  drawList(find(dialog, ".handsets ul"), "handset", handsets ?? [], idOf, (item, { id, name }) => {
+  drawList(find(dialog, ".handsets ul"), "handset", handsets ?? [], idOf, (item, handset) => {
+    const { id, name, paired } = handset;
     write(find(item, "bdi"), name);
+    write(find(item, "span"), paired ? "Paired" : "Not paired");
     const [pair, remove] = [findButton(item, ".pair"), findButton(item, ".remove")];
     [pair.ariaLabel, remove.ariaLabel] = [`Pair again: ${name}`, `Remove ${name}`];
     pair.onclick = () => send({ pair: id });

@@ -32,6 +32,12 @@ function undoing(input) {
   };
 }
 
+/** Of the dialog that is in sight. */
+function firstBox() {
+  const all = [...document.querySelectorAll("input")].filter((it) => it.closest("dialog[open]"));
+  return all.find((it) => it.selectionStart !== null && it.checkVisibility());
+}
+
 function finish() {
   box = undefined;
 }
@@ -43,14 +49,18 @@ function followKey(event) {
   if (key === " " && event.repeat) return;
   if (key === " ") undo = undoing(target instanceof HTMLInputElement ? target : box);
   const isLetter = [...key].length === 1;
-  const goesOn = timeStamp < typedAt + REST_MS || (key !== " " && isLetter && unfinishedBox());
+  const isInRun = box && timeStamp < typedAt + REST_MS;
+  const goesOn = isInRun || (key !== " " && isLetter && unfinishedBox());
   if (target instanceof HTMLInputElement && target.selectionStart !== null) {
     if (isLetter) [box, typedAt] = [target, timeStamp];
     if (target.checkVisibility())
       return key === "Enter" || key === "Escape" || key === "Tab" ? finish() : undefined;
   }
   if (key === "Escape" || key === "Tab") return finish();
-  if (!box || !goesOn) return;
+  // A dialog opens with the keyboard on Back, which the first Space would press.
+  const offered = goesOn || !isLetter || key === " " ? undefined : firstBox();
+  box = offered ?? box;
+  if (!box || !(goesOn || offered)) return;
   if (isLetter) box.value += key;
   else if (key === "Backspace") box.value = [...box.value].slice(0, -1).join("");
   else if (key !== "Enter") return;

@@ -175,7 +175,9 @@ impl Handsets {
 
     /// The same for a new pairing, which puts its person out of touch until they have scanned the code.
     pub fn loss_by_pairing(&self, id: &str) -> Option<String> {
-        self.loss(id).filter(|_| is_paired(&self.folder.join(id)))
+        let name = lock(&self.running).get(id).map(|_| self.name_of(id))?;
+        let in_use = || format!("The handset of {name} is paired, and may be in use.");
+        is_paired(&self.folder.join(id)).then(|| self.loss(id).unwrap_or_else(in_use))
     }
 
     /// Has it hang up, and deletes its identity, its card and its log.

@@ -292,7 +292,7 @@ test("one laptop carries twelve, none of whom can act as another", async (t) => 
   await sees(anas, "Alone in the call");
 });
 
-test("Pair again puts a phone out, though no other scans the code", async (t) => {
+test("Pair again asks, and then puts a phone out, though no other scans the code", async (t) => {
   const { lan, desk } = await laptopOnLan(t);
   const { certificate, page } = await addHandset(desk, "Hal");
   await eventually("the name is known", () => lan.lookUp(new URL(page).hostname) === lan.near);
@@ -302,6 +302,12 @@ test("Pair again puts a phone out, though no other scans the code", async (t) =>
   await desk.keyboard.press("Escape");
   await button(desk, "This device").press("Enter");
   await button(desk, "Pair again: Hal").press("Enter");
+  await sees(desk, "is paired, and may be in use");
+  await confirm(desk, "Back");
+  await button(desk, "This device").press("Enter");
+  await sees(desk, /^Paired$/);
+  await button(desk, "Pair again: Hal").press("Enter");
+  await confirm(desk, "Cut it off and pair");
   await phone.locator("#ending").waitFor();
   await phone.reload();
   await sees(phone, "This handset is not paired");
@@ -431,6 +437,7 @@ test("the laptop names a handset by whose it is now, and its phone is told of ea
   await sees(phone, "Unnamed");
 
   await button(desk, "Pair again: Unnamed").press("Enter");
+  await confirm(desk, "Cut it off and pair");
   await sees(phone, "This browser is no longer paired");
   await desk.locator("#pairing[open]").waitFor();
   await phone.goto(await desk.innerText("#pairing .page .address"));

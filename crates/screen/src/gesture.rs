@@ -41,7 +41,7 @@ pub enum Gesture {
     Start,
     /// Join with the ticket in this text.
     Ticket(String),
-    /// Wait for a call on this channel.
+    /// Join this channel, or wait for a call on it, and talk there.
     Join(String),
     /// Start a call on this channel.
     OpenChannel(String),

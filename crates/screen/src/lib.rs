@@ -241,7 +241,7 @@ impl Screens {
             Gesture::Ticket(text) => return self.ask(ControlRequest::Join(Some(parse(&text)?))),
             Gesture::Join(channel) => {
                 let channel = parse(&channel)?;
-                self.session.call(move |session, cx| session.stand_by(cx, &channel))??;
+                self.session.call(move |session, cx| session.join_to_talk(cx, &channel))??;
             }
             Gesture::OpenChannel(channel) => {
                 return self.ask(ControlRequest::Channel {

@@ -30,6 +30,8 @@ pub struct StandingOrder {
     pub id: String,
     pub heading: String,
     pub text: String,
+    /// Its channels, or none if it is for everybody.
+    pub to: Vec<String>,
     /// Of this device's own.
     pub count: String,
     pub teams: Vec<TeamRow>,
@@ -76,6 +78,7 @@ impl StandingOrder {
             id: held.order.id.clone(),
             heading: words::heading(&held.order),
             text: held.order.text.clone().unwrap_or_default(),
+            to: held.order.to.clone(),
             count: held.count.as_ref().map(|it| words::totals(&it.totals)).unwrap_or_default(),
             teams: rows.collect(),
             more: more.unwrap_or_default(),

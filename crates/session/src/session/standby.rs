@@ -73,6 +73,14 @@ impl Session {
         Ok(())
     }
 
+    /// The same for a person who has just picked it on a screen, and whose next press is meant for it.
+    pub fn join_to_talk(&mut self, cx: &mut Context, channel: &Channel) -> Result<(), Failure> {
+        let id = self.join_channel(cx, channel, Opening::WithCompany)?;
+        self.choose(cx, id);
+        self.next_review = Some(cx.now);
+        Ok(())
+    }
+
     /// Notes that the person has left `channel`, or has given way there to a `twin`.
     pub(super) fn stay_out(&mut self, channel: &Channel, twin: bool) -> Option<Report> {
         let is_news = self.stays_up && !self.standby.left.contains_key(channel);
