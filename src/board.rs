@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use clap::Args;
 use muster_host::control;
+use muster_node::Channel;
 use muster_session::failure::{Failure, Reason};
 use muster_session::report::{BoardReport, Report};
 use muster_session::session::ControlRequest;
@@ -23,6 +24,9 @@ pub struct BoardCommand {
     /// Stop watching, so that teams send nothing more
     #[arg(long)]
     stop: bool,
+    /// Take this team's alerts off this board, as when their sender can no longer cancel them
+    #[arg(long, value_name = "CHANNEL", conflicts_with_all = ["stop", "metrics"])]
+    clear: Option<Channel>,
     /// Serve it there as OpenMetrics, unencrypted and to anybody who can connect, until Ctrl-C
     #[arg(long, value_name = "ADDRESS:PORT", conflicts_with = "stop")]
     metrics: Option<SocketAddr>,
@@ -35,6 +39,8 @@ impl BoardCommand {
         let home = self.common.home()?;
         if self.stop {
             return crate::client::ask(&home, &ControlRequest::StopWatching, output);
+        } else if let Some(channel) = self.clear.clone() {
+            return crate::client::ask(&home, &ControlRequest::ClearBoard(channel, None), output);
         }
         let mut board = look(&home)?;
         if let Some(address) = self.metrics {

@@ -1,9 +1,9 @@
 // Every team on one page, for a card that may watch. The page asks for it only while it is open.
 
-import { show } from "./dialogs.js";
+import { ask, show } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 
-/** @import { Scene, TeamBoard, Tile } from "./scene.js" */
+/** @import { BoardLine, Scene, TeamBoard, Tile } from "./scene.js" */
 /** @import { Send } from "./types.js" */
 
 const ASK_EVERY_MS = 1000;
@@ -22,14 +22,15 @@ export function wireBoard(send) {
   let own = [];
   let [asking, staling] = [0, 0];
 
-  findButton(document, "#watch").onclick = () => {
+  function open() {
     show(dialog, (scene) => scene.may_watch);
     clearInterval(asking);
     asking = window.setInterval(send, ASK_EVERY_MS, "board");
     send("board");
     draw();
-  };
-  dialog.addEventListener("close", () => clearInterval(asking));
+  }
+  findButton(document, "#watch").onclick = open;
+  dialog.addEventListener("close", () => dialog.open || clearInterval(asking));
   findButton(dialog, ".close").onclick = () => dialog.close();
   findButton(dialog, ".stop").onclick = () => {
     clearInterval(asking);
@@ -52,21 +53,34 @@ export function wireBoard(send) {
       write(find(row, "strong"), team.headline);
       write(find(row, ".when"), team.detail);
       drawJoin(row, team.id);
+      drawClear(row, team);
     });
+  }
+
+  /** It clears only the alerts that its question has shown. @param {HTMLElement} row @param {BoardLine} team */
+  function drawClear(row, { id, alerts, detail }) {
+    if (alerts.length === 0) return row.querySelector(".clear")?.remove();
+    const button = row.querySelector(".clear") ?? addButton(row, "Clear", id);
+    if (!(button instanceof HTMLElement)) return;
+    button.onclick = () =>
+      ask(`Take the alerts of ${id} off this board?`, `${detail} Nobody else is told.`, {
+        verb: "Clear",
+        act: () => {
+          send({ clear_board: [id, alerts] });
+          // The question closes after this.
+          setTimeout(open);
+        },
+      });
   }
 
   /** Only the card's own channels have a button, since the page watches where each one is. @param {HTMLElement} row @param {string} name */
   function drawJoin(row, name) {
-    if (row.querySelector("button") || !own.some((tile) => tile.name === name)) return;
-    const button = Object.assign(document.createElement("button"), { type: "button" });
-    write(button, "Join");
-    button.ariaLabel = `Join ${name}`;
-    button.onclick = () => {
+    if (row.querySelector(".join") || !own.some((tile) => tile.name === name)) return;
+    addButton(row, "Join", name).onclick = () => {
       const tile = own.find((it) => it.name === name);
       send(tile?.place === "in" && tile.call ? { choose: tile.call } : { join: name });
       dialog.close();
     };
-    row.append(button);
   }
 
   /** @param {TeamBoard} next */
@@ -85,4 +99,12 @@ export function wireBoard(send) {
       find(document, "#watch").hidden = !may_watch;
     },
   };
+}
+
+/** Few of the rows have any. @param {HTMLElement} row @param {string} verb @param {string} team */
+function addButton(row, verb, team) {
+  const looks = { className: verb.toLowerCase(), ariaLabel: `${verb} ${team}`, textContent: verb };
+  return row.appendChild(
+    Object.assign(document.createElement("button"), { type: "button", ...looks }),
+  );
 }

@@ -2,7 +2,7 @@
 
 export type Ask = { number: number, question: string, tally: string, answerable: boolean, };
 export type Banner = { mood: Mood, headline: string, detail: string, };
-export type BoardLine = { id: string, mood: Mood, headline: string, detail: string, };
+export type BoardLine = { id: string, alerts: Array<string>, mood: Mood, headline: string, detail: string, };
 export type BoardScene = { call: string, origin: string, name: string, texts: Array<TextRow>, unread: number, earlier: string | null, talks: Array<TalkRow>, roll: string | null, missing: Array<Row>, unaware: Array<Row>, places: Array<Row>, };
 export type Button = { state: Switch, urgent: boolean, call: string | null, mood: Mood, headline: string, detail: string, };
 export type CallRequest = "invite" | "cancel_tickets" | { "expel": string } | { "let_in": string } | "list_polls" | { "vote": { yes: boolean, about: string | null, to: MotionReport | null, question: number | null, } } | "talk" | "talk_on" | "urgent" | "leave" | "regroup";
@@ -13,7 +13,7 @@ export type Choice = { verb: string, request: NoteRequest, };
 export type Desk = { channels: Array<Tile>, missed: Array<MissedRow>, };
 export type Dial = { "ring": string } | { "answer": number | null } | { "decline": number | null } | "cancel" | "clear_missed";
 export type Ear = "both" | "left" | "right";
-export type Gesture = "press" | "release" | "open" | "mute" | { "on": [string, Gesture] } | { "choose": string } | { "also": [string, boolean] } | { "listen": [string, LevelChange] } | { "order": [string, CallRequest] } | { "note": [string | null, NoteRequest] } | { "orders": [OrderRequest, string | null] } | "board" | "stop_watching" | { "vote": { number: number, yes: boolean, } } | "start" | { "ticket": string } | { "join": string } | { "open_channel": string } | { "ring": string } | { "dial": Dial };
+export type Gesture = "press" | "release" | "open" | "mute" | { "on": [string, Gesture] } | { "choose": string } | { "also": [string, boolean] } | { "listen": [string, LevelChange] } | { "order": [string, CallRequest] } | { "note": [string | null, NoteRequest] } | { "orders": [OrderRequest, string | null] } | "board" | "stop_watching" | { "clear_board": [string, Array<string>] } | { "vote": { number: number, yes: boolean, } } | "start" | { "ticket": string } | { "join": string } | { "open_channel": string } | { "ring": string } | { "dial": Dial };
 export type Invitation = { call: string, ticket: string, modules: Array<Array<boolean>>, };
 export type Leaving = { verb: string, detail: string, };
 export type LevelChange = { muted?: boolean | null, volume?: number | null, ear?: Ear | null, };

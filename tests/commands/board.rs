@@ -87,3 +87,49 @@ fn a_post_with_no_seat_sees_who_is_missing_and_takes_no_silence_for_good_news() 
     assert_eq!(post.ask(&["board", "--stop"])["event"], "stopped_watching");
     eventually(|| (team[1].ask(&["status"])["watched_by"] == json!([])).then_some(()));
 }
+
+/// Waits until MED's row names so many alerts.
+fn has_alerts(post: &Device, count: usize) -> Value {
+    first(post, |it| it["channel"] == "MED" && it["alert_count"] == count)
+}
+
+#[test]
+fn an_alert_outlasts_its_sender_and_the_watcher_s_restart_until_it_is_cleared() {
+    let (post, [ann]) = (post(2), enrolled([("Ann", "A1", "MED")]));
+    let (watcher, address) = post.up(&[]);
+    let (sender, _) = ann.up(&["--via", &address]);
+    first(&post, |it| it["state"] == "alone");
+    let _alert = ann.run(&["alert", "--text", "Trapped"]);
+    has_alerts(&post, 1);
+    drop(sender);
+    eventually(|| post.home.join("board").exists().then_some(()));
+    drop(watcher);
+
+    let (watcher, _) = post.up(&[]);
+    let row = first(&post, |_| true);
+    assert_eq!([&row["state"], &row["alerts"][0]["text"]], ["alert", "Trapped"]);
+    assert_eq!(post.ask(&["board", "--clear", "MED"])["count"], 1);
+    drop(watcher);
+
+    // Its sender comes back with it, and then raises another.
+    let (_watcher, address) = post.up(&[]);
+    let _sender = ann.up(&["--via", &address]);
+    assert_eq!(first(&post, |it| it["present"] == 1)["state"], "alone");
+    post.run(&["board", "--clear", "MED"]).fails(3, "not_possible");
+    let _alert = ann.run(&["alert", "--text", "Still trapped"]);
+    assert_eq!(has_alerts(&post, 1)["alerts"][0]["text"], "Still trapped");
+}
+
+#[test]
+fn a_cancel_reaches_the_board_after_its_sender_has_left_the_channel() {
+    let (post, [ann]) = (post(2), enrolled([("Ann", "A1", "MED")]));
+    let (_post, address) = post.up(&[]);
+    let _sender = ann.up(&["--via", &address]);
+    first(&post, |it| it["state"] == "alone");
+    let _alert = ann.run(&["alert", "--text", "Trapped"]);
+    has_alerts(&post, 1);
+    ann.ask(&["leave", "MED"]);
+    assert_eq!(first(&post, |it| it["present"] == 0)["state"], "alert");
+    let _cancel = ann.run(&["alert", "--cancel"]);
+    has_alerts(&post, 0);
+}

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { button, eventually, isUsable, MUSTER, Peer, sees, shoot } from "./rig.js";
+import { button, confirm, eventually, isUsable, MUSTER, Peer, sees, shoot } from "./rig.js";
 
 test("a watcher sees 1,500 teams with the troubled first, searches them, and joins its own", async (t) => {
   const office = new Peer(t, "Office");
@@ -45,6 +45,11 @@ test("a watcher sees 1,500 teams with the troubled first, searches them, and joi
   await post.getByLabel("Find a team").fill("roof");
   await shoot(post, "board");
   await isUsable(post);
+
+  await button(post, "Clear MED").tap();
+  await confirm(post, "Clear");
+  await sees(post, "Teams: 1500 not heard from, 1 well.");
+  await post.getByLabel("Find a team").fill("med");
 
   await button(post, "Join MED").tap();
   await sees(member, "3 in the call.");

@@ -76,7 +76,8 @@ pub fn read_settings(home: &Home, damaged: &mut Vec<DamagedSetting>) -> BTreeMap
             (setting, Saved::Damaged)
         }
     };
-    let settings = BTreeMap::from([Setting::Left, Setting::Desk, Setting::Position].map(read));
+    let settings =
+        BTreeMap::from([Setting::Left, Setting::Desk, Setting::Position, Setting::Board].map(read));
     // Even an empty list takes room, which it gives to the draft after next. If the disk is full
     // already, that must not keep anybody from talking.
     let _ = home.card().map(|_| match settings[&Setting::Left] {
@@ -99,6 +100,7 @@ fn file(setting: Setting) -> &'static str {
     match setting {
         Setting::Left => "left-channels",
         Setting::Desk => "desk",
+        Setting::Board => "board",
         Setting::Position => "position",
     }
 }

@@ -181,7 +181,7 @@ impl<L: Copy + Ord> Exchange<L> {
         while self.paced_until <= now + gap * BURST
             && let Some(link) = self.owed.pop_first()
         {
-            if self.write(now, shelf, link) {
+            if self.write(now, shelf, link) || !is_full() && self.enclose_posts(now, shelf, link) {
                 self.paced_until = self.paced_until.max(now) + gap;
             }
         }

@@ -35,7 +35,7 @@ pub(crate) enum OrderMessage {
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
-    /// Lines for which a letter has no room. It is got as a letter is, but in any order, and is never repeated.
+    /// Lines or posts for which a letter has no room. It is got as a letter is, but in any order, and is never repeated.
     Enclosure {
         epoch: u64,
         number: u64,

@@ -22,7 +22,7 @@ pub use count::{Count, TeamCount, TeamState};
 pub use exchange::Exchange;
 pub use muster_org::Who;
 pub use order::{Draft, MAX_VOICE, MAX_WORDS, Order, OrderError, OrderId};
-pub use posts::{Age, MAX_POST, Post, PostKey, Posts};
+pub use posts::{Age, MAX_POST, Post, PostKey, Posts, Tidings};
 pub use pulse::{Heart, Pulse, PulseKey, Pulses};
 pub use shelf::{HeldOrder, OrderNews, PAGE_VERSION, Shelf};
 pub use survey::{Member, Neighbour, Survey, Team};

@@ -17,6 +17,8 @@ pub struct TeamBoard {
 #[cfg_attr(test, derive(ts_rs::TS))]
 pub struct BoardLine {
     pub id: String,
+    /// The ids of its alerts.
+    pub alerts: Vec<String>,
     #[serde(flatten)]
     pub banner: Banner,
 }
@@ -32,6 +34,7 @@ impl TeamBoard {
             };
             BoardLine {
                 id: row.channel.clone(),
+                alerts: row.alerts.iter().map(|it| it.id.clone()).collect(),
                 banner: Banner::new(mood, words::headline(row), words::detail(row)),
             }
         });

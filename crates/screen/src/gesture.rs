@@ -32,6 +32,8 @@ pub enum Gesture {
     /// Look at every team.
     Board,
     StopWatching,
+    /// Take the alerts with these ids off this team's row.
+    ClearBoard(String, Vec<String>),
     /// Answer the question that was shown under this number.
     Vote {
         number: u32,

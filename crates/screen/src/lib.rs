@@ -227,6 +227,9 @@ impl Screens {
             Gesture::Orders(request, _) => return self.ask(ControlRequest::Orders(request)),
             // Only a page can show one, and asks for it by itself.
             Gesture::Board => {}
+            Gesture::ClearBoard(channel, ids) => {
+                return self.ask(ControlRequest::ClearBoard(parse(&channel)?, Some(ids)));
+            }
             Gesture::StopWatching => return self.ask(ControlRequest::StopWatching),
             Gesture::Vote { number, yes } => {
                 let order =

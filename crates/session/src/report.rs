@@ -156,6 +156,10 @@ pub enum Report {
     /// The replies to `board`.
     Board(BoardReport),
     StoppedWatching,
+    BoardCleared {
+        channel: String,
+        count: usize,
+    },
     Metrics {
         address: String,
     },

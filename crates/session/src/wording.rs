@@ -93,6 +93,11 @@ impl Narrator {
                 );
             }
             Report::Board(report) => return Some(board::tell(report)),
+            Report::BoardCleared { channel, count } => {
+                return Some(format!(
+                    "Alerts of {channel} taken off this board, and no other: {count}."
+                ));
+            }
             Report::StoppedWatching => return Some("This device watches no team.".into()),
             Report::Metrics { address } => {
                 return Some(format!("Serving {address}. Ctrl-C stops that."));

@@ -3,7 +3,7 @@
 
 use muster_base::{DeviceId, Digest, Signature, Time, wire};
 use muster_keys::Letterbox;
-use muster_orders::{Heart, Order, OrderError, OrderId, PostKey, PulseKey};
+use muster_orders::{Heart, Order, OrderError, OrderId, PostKey, PulseKey, Tidings};
 
 use super::Peer;
 use crate::{Channel, OrgId};
@@ -55,17 +55,17 @@ impl Peer {
         self.orders.exchange.gathered()
     }
 
-    /// Tells a watcher how `channel` stands. Unless the summary `is_news`, that is by a beat for the last one, if that is still held.
+    /// Tells a watcher how `channel` stands. If the summary is the same, that is by a beat for the last one, if that is still held.
     pub fn post_summary(
         &mut self,
         now: Time,
         (watch, channel): (OrderId, &Channel),
         summary: &[u8],
-        is_news: bool,
+        tidings: Tidings,
     ) {
         let poster = PostKey::of(&(self.device(), channel));
         let Some(held) = self.orders().get(watch) else { return };
-        let last = held.posts.sealed(poster).filter(|_| !is_news).map(Vec::from);
+        let last = held.posts.sealed(poster).filter(|_| tidings == Tidings::Same).map(Vec::from);
         let (reader, key) = (held.order.watch, self.heart().key(&(watch, channel)));
         let sealed = last.or_else(|| {
             let signature = self.who.identity.sign(PURPOSE, &(watch, channel, key, summary));
@@ -74,7 +74,7 @@ impl Peer {
         });
         if let Some(sealed) = sealed {
             let pulse = self.heart().beat(key, &sealed);
-            self.orders_mut().post(now, watch, poster, sealed, pulse);
+            self.orders_mut().post(now, watch, poster, (sealed, tidings == Tidings::Urgent), pulse);
         }
     }
 

@@ -129,6 +129,8 @@ fn a_watcher_who_was_long_away_gets_a_summary_that_has_not_changed() {
     start(&mut lan, card);
     enrol(&mut lan, "Ana", &["MED"]);
     via(&mut lan, 1, POST);
+    use muster_node::Tidings;
+    let tidings = |is_news| if is_news { Tidings::News } else { Tidings::Same };
     lan.act(POST, |peer, _| peer.set_watching(true)).unwrap();
     let (watch, channel) =
         (lan.devices[POST].peer.watches().next().unwrap().id(), "MED".parse().unwrap());
@@ -138,7 +140,9 @@ fn a_watcher_who_was_long_away_gets_a_summary_that_has_not_changed() {
         lan.within(60_000, is_watched);
         // The poster forgets what has lapsed when it next writes.
         lan.advance(1_000);
-        lan.act(1, |peer, now| peer.post_summary(now, (watch, &channel), b"well", is_news));
+        lan.act(1, |peer, now| {
+            peer.post_summary(now, (watch, &channel), b"well", tidings(is_news))
+        });
         lan.advance(1_000);
         let peer = &mut lan.devices[POST].peer;
         let (key, post) = peer.orders().own_watch().unwrap().posts.iter().next().unwrap();

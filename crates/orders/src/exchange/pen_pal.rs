@@ -99,6 +99,11 @@ impl PenPal {
         self.is_present && self.unanswered <= TRIES
     }
 
+    /// Whether no letter has had to be repeated since it was last heard.
+    pub fn is_answering(&self) -> bool {
+        self.unanswered <= 1
+    }
+
     /// Notes a message in this epoch. False if it has forgotten what it was told.
     pub fn hear(&mut self, now: Time, epoch: u64) -> bool {
         if self.unanswered > TRIES {
@@ -224,7 +229,7 @@ impl PenPal {
     /// Takes the answer to a letter or an enclosure, and gives when that was first sent, and its words.
     pub fn confirm(&mut self, now: Time, number: u64) -> (Time, Vec<OrderWord>) {
         if let Some(Enclosure { words, sent_at, .. }) = self.window.take(number) {
-            self.window.note_answer(now - sent_at, true);
+            self.window.note_answer(now - sent_at, fill_datagram(&words));
             return (sent_at, words);
         }
         let Some(flight) = self.flight.take_if(|it| it.number == number) else {

@@ -112,12 +112,19 @@ impl<L: Copy + Ord> Exchange<L> {
         for _ in 0..2 {
             let Some(pal) = self.pals.get(&link).filter(|it| it.window.has_room()) else { return };
             let words = self.lines(shelf, link, pal.unconfirmed(), &mut { ROOM });
-            let is_due = fill_datagram(&words) && !is_full();
-            let Some(pal) = self.pals.get_mut(&link).filter(|_| is_due) else { return };
-            self.counter += 1;
-            let (enclosure, lost_at) = pal.enclose(now, self.counter, words);
-            self.repeats.insert((lost_at, link));
-            self.outbox.push_back((link, enclosure));
+            if !fill_datagram(&words) || is_full() {
+                return;
+            }
+            self.send_enclosure(now, link, words);
         }
+    }
+
+    pub(super) fn send_enclosure(&mut self, now: Time, link: L, words: Vec<OrderWord>) -> bool {
+        let Some(pal) = self.pals.get_mut(&link) else { return false };
+        self.counter += 1;
+        let (enclosure, lost_at) = pal.enclose(now, self.counter, words);
+        self.repeats.insert((lost_at, link));
+        self.outbox.push_back((link, enclosure));
+        true
     }
 }

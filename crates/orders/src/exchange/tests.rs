@@ -1,5 +1,6 @@
 //! A carrier hands the answers of a fleet to the sender, over one link.
 
+mod board;
 mod mesh;
 
 use muster_base::{DeviceId, Random};

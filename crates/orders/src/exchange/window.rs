@@ -1,8 +1,8 @@
-//! The *enclosures* that are on their way to one neighbour, beside its one letter. They have the lines for which
+//! The *enclosures* that are on their way to one neighbour, beside its one letter. They have the lines and posts for which
 //! that has no room, as when a carrier hands on the answers of thousands.
 //!
 //! How many may go at once is found as TCP does, but it gives way as soon as a queue forms, since voice waits in that too.
-//! So on a thin link there are none. Each leaves when an answer comes, so there is no burst, and none goes into silence.
+//! So on a thin link there are none. Lines leave when an answer comes, and posts at their own pace, so there is no burst.
 
 use std::time::Duration;
 
@@ -62,7 +62,7 @@ impl Window {
         }
     }
 
-    /// Gives up those that are overdue. Their lines are then due again.
+    /// Gives up those that are overdue. Their words are then due again.
     pub fn expire(&mut self, now: Time) {
         if self.flights.extract_if(.., |it| it.lost_at <= now).count() > 0 {
             self.narrow(self.width / 2);

@@ -40,16 +40,18 @@ impl<L: Copy + Ord> Exchange<L> {
         for held in ours().filter(|it| self.ways.get(&it.order.id()) == Some(&link)) {
             is_counted_on |= !held.tally.teams.is_empty();
         }
-        words.extend(self.lines(shelf, link, pal.window.words(), &mut room));
-        for id in self.ways.iter().filter(|it| *it.1 == link).map(|it| *it.0) {
-            let Some(held) = shelf.get_mut(id) else { continue };
-            let mut left = room.saturating_sub(size_of::<OrderId>() + 2);
-            let part = held.posts.next_part(now, &mut left);
-            if !part.is_empty() {
-                (is_counted_on, room) = (true, left);
-                words.push(OrderWord::Posts(id, part));
-            }
+        let has_alert =
+            self.ways_by(link).any(|id| shelf.get(id).is_some_and(|it| it.posts.has_urgent()));
+        let mut posts = Vec::new();
+        if has_alert {
+            posts = self.posts(now, shelf, link, pal.window.words(), &mut room);
         }
+        words.extend(self.lines(shelf, link, pal.window.words(), &mut room));
+        if !has_alert {
+            posts = self.posts(now, shelf, link, pal.window.words(), &mut room);
+        }
+        is_counted_on |= !posts.is_empty();
+        words.extend(posts);
         let insists = is_counted_on || self.chosen.contains(&link);
         let Some(pal) = self.pals.get_mut(&link) else { return false };
         let cancels = || shelf.ledger().print(organisation);
@@ -58,6 +60,45 @@ impl<L: Copy + Ord> Exchange<L> {
         self.repeats.insert((again_at, link));
         self.outbox.push_back((link, letter));
         true
+    }
+
+    /// While a letter is on its way to `link`, posts go beside it. Otherwise a long round trip would set their rate.
+    pub(super) fn enclose_posts(&mut self, now: Time, shelf: &mut Shelf, link: L) -> bool {
+        let pal = self.pals.get(&link).filter(|it| it.window.has_room() && it.is_answering());
+        let Some(pal) = pal.filter(|it| !it.may_write(now)) else { return false };
+        let words = self.posts(now, shelf, link, pal.unconfirmed(), &mut { ROOM });
+        !words.is_empty() && self.send_enclosure(now, link, words)
+    }
+
+    /// The posts that are due to `link`, as far as they fit the `room`, less any in the words `on_the_way`.
+    fn posts<'a>(
+        &self,
+        now: Time,
+        shelf: &mut Shelf,
+        link: L,
+        on_the_way: impl Iterator<Item = &'a OrderWord>,
+        room: &mut usize,
+    ) -> Vec<OrderWord> {
+        let on_the_way = Vec::from_iter(on_the_way);
+        let part = |id| {
+            let posts = &mut shelf.get_mut(id).filter(|it| it.posts.due().is_some())?.posts;
+            let sent = on_the_way.iter().flat_map(|word| match word {
+                OrderWord::Posts(of, part) if *of == id => &part[..],
+                _ => &[],
+            });
+            let mut left = room.saturating_sub(size_of::<OrderId>() + 2);
+            let part = posts.next_part(now, &sent.map(|it| it.key).collect(), &mut left);
+            (!part.is_empty()).then(|| {
+                *room = left;
+                OrderWord::Posts(id, part)
+            })
+        };
+        self.ways_by(link).filter_map(part).collect()
+    }
+
+    /// The orders and watches to whose senders `link` is the way.
+    fn ways_by(&self, link: L) -> impl Iterator<Item = OrderId> {
+        self.ways.iter().filter(move |it| *it.1 == link).map(|it| *it.0)
     }
 
     fn tell_of(&self, now: Time, shelf: &Shelf, held: &HeldOrder, link: L, sheet: &mut Sheet) {

@@ -58,8 +58,15 @@ impl Shelf {
         self.note_change(None);
     }
 
-    /// Takes a sealed summary for that watch, or the last one again.
-    pub fn post(&mut self, now: Time, watch: OrderId, key: PostKey, sealed: Vec<u8>, pulse: Pulse) {
+    /// Takes a sealed summary for that watch, or the last one again, and whether it is urgent.
+    pub fn post(
+        &mut self,
+        now: Time,
+        watch: OrderId,
+        key: PostKey,
+        sealed: (Vec<u8>, bool),
+        pulse: Pulse,
+    ) {
         if let Some(held) = self.get_mut(watch) {
             held.posts.post(now, key, sealed, pulse);
         }

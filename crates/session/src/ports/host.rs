@@ -66,6 +66,8 @@ pub enum Setting {
     Desk,
     /// [`crate::session::Sharing`], as JSON.
     Position,
+    /// The alerts on a watcher's board, as JSON.
+    Board,
 }
 
 /// A setting as a start finds it.

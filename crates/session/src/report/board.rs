@@ -28,8 +28,9 @@ pub struct BoardRow {
     pub guests: u32,
     /// How many have a card for it.
     pub cards: Option<u32>,
-    /// As many as its summary has room for, and so with the alerts.
+    /// As many as its summary has room for.
     pub missing: Vec<MissingPerson>,
+    /// All that are neither known to be over nor cleared here, however long ago they were heard of.
     pub alerts: Vec<BoardAlert>,
     pub alert_count: u32,
     /// False if one person waits there for a second.
@@ -73,6 +74,7 @@ pub struct MissingPerson {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BoardAlert {
+    pub id: String,
     pub name: String,
     pub text: Option<String>,
 }

@@ -1,5 +1,7 @@
 //! The board: every team on one page, for a card that may watch. And each call's part in that.
 
+mod alerts;
+mod bulletin;
 mod posting;
 mod summary;
 
@@ -7,13 +9,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{Channel, Context, DeviceId, PostAge, PostKey, PulseKey, Pulses};
+use muster_node::{Channel, Context, DeviceId, OrgId, PostAge, PostKey, PulseKey, Pulses};
 
+use self::alerts::KeptAlerts;
+use self::bulletin::{Bulletin, PostedAlert};
 use self::posting::Posting;
 use self::summary::Summary;
-use super::Session;
-use crate::failure::Failure;
-use crate::report::{BoardAlert, BoardReport, BoardRow, BoardState, MissingPerson};
+use super::saving::Reply;
+use super::{Session, Subscriber};
+use crate::failure::{Failure, Reason};
+use crate::ports::Saved;
+use crate::report::{BoardAlert, BoardReport, BoardRow, BoardState, MissingPerson, Report};
 
 /// A summary that has had no beat for this long counts as silence.
 const SILENT_AFTER: Duration = Duration::from_secs(9);
@@ -23,10 +29,10 @@ const APART_FOR: Duration = Duration::from_secs(15 * 60);
 const POOR: (u8, u32) = (15, 1_500);
 
 /// What the session keeps beside the peer's watches.
-#[derive(Default)]
 pub struct Watching {
     posters: BTreeMap<PostKey, Poster>,
     posting: Posting,
+    alerts: KeptAlerts,
 }
 
 /// What has been made of one post of this device's watch.
@@ -55,6 +61,13 @@ struct Part<'a> {
     age: Duration,
 }
 
+impl Watching {
+    pub fn new(saved: &Saved, organisation: Option<OrgId>) -> Self {
+        let alerts = KeptAlerts::new(saved, organisation);
+        Self { posters: BTreeMap::new(), posting: Posting::default(), alerts }
+    }
+}
+
 impl Session {
     /// How every team stands. The first look begins the watch.
     pub fn board(&mut self, cx: &mut Context) -> Result<BoardReport, Failure> {
@@ -64,7 +77,7 @@ impl Session {
         if is_new {
             cx.peer.set_watching(true)?;
         }
-        self.open_summaries(cx);
+        self.open_bulletins(cx);
         let roll = cx.peer.roll();
         let channels = roll.teams.keys();
         let mut parts = BTreeMap::from_iter(channels.map(|it| (it, Vec::new())));
@@ -73,19 +86,43 @@ impl Session {
             let Some((opened, made, fresh)) = proved else { continue };
             let Opened { poster, channel, summary, .. } = &**opened;
             let (made, age) = (made.at(cx.now), fresh.at(cx.now));
-            let summary = summary.as_ref().filter(|_| cx.peer.out(poster).is_none());
-            parts.entry(channel).or_default().extend(summary.map(|summary| Part {
-                summary,
-                made,
-                age,
-            }));
+            if let Some(summary) = summary.as_ref().filter(|_| cx.peer.out(poster).is_none()) {
+                parts.entry(channel).or_default().push(Part { summary, made, age });
+            }
         }
-        let mut rows = Vec::from_iter(
-            parts.into_iter().map(|(channel, parts)| row(channel, roll.size(channel), parts)),
-        );
+        let mut alerts = BTreeMap::<_, Vec<_>>::new();
+        for (channel, alert) in self.watching.alerts.standing() {
+            alerts.entry(channel).or_default().push(shown(alert));
+            parts.entry(channel).or_default();
+        }
+        let mut rows = Vec::from_iter(parts.into_iter().map(|(channel, parts)| {
+            row(channel, roll.size(channel), parts, alerts.remove(channel).unwrap_or_default())
+        }));
         crate::names::sort(&mut rows, |it| &it.channel);
         rows.sort_by_key(|it| it.state);
         Ok(BoardReport { is_new, knows_teams: roll.knows_teams, teams: rows })
+    }
+
+    /// Takes a team's alerts off this device's board: all, or those with these `ids`, which a screen has shown.
+    pub(super) fn clear_board(
+        &mut self,
+        cx: &mut Context,
+        channel: &Channel,
+        ids: Option<Vec<String>>,
+        sink: &mut Subscriber,
+    ) -> Result<(), Failure> {
+        let is_meant =
+            |it: &PostedAlert| ids.as_ref().is_none_or(|ids| ids.contains(&shown(it).id));
+        let count = self.watching.alerts.remove(|of, it| of == channel && is_meant(it));
+        if count == 0 {
+            return Err(
+                Reason::NotPossible.because(format!("the board has no such alert of {channel}"))
+            );
+        }
+        self.watching.alerts.save(cx, &*self.host);
+        sink.send(Report::BoardCleared { channel: channel.to_string(), count });
+        self.audience.reply(Reply::once_kept(sink));
+        Ok(())
     }
 
     /// The names of those who watch this device's teams.
@@ -95,7 +132,7 @@ impl Session {
     }
 
     /// Opens those that have come since the last time. It is done as they come, so that no look holds audio up.
-    fn open_summaries(&mut self, cx: &mut Context) {
+    fn open_bulletins(&mut self, cx: &mut Context) {
         let Some(watch) = cx.peer.orders().own_watch() else { return };
         let is_new = |key: &PostKey, sealed| {
             self.watching.posters.get(key).is_none_or(|it| !Arc::ptr_eq(&it.sealed, sealed))
@@ -103,19 +140,22 @@ impl Session {
         let new = watch.posts.iter().filter(|(key, post)| is_new(key, &post.sealed));
         let (id, new) =
             (watch.order.id(), Vec::from_iter(new.map(|(key, post)| (key, post.sealed.clone()))));
+        if !new.is_empty() {
+            self.watching.posters.retain(|key, _| watch.posts.sealed(*key).is_some());
+        }
         for (key, sealed) in new {
             let opened = cx.peer.open_summary(id, key, &sealed).and_then(|it| {
                 let (poster, channel, pulse_key) = (it.poster, it.channel, it.pulse_key);
-                Some(Arc::new(Opened {
-                    poster,
-                    channel,
-                    pulse_key,
-                    summary: Summary::read(&it.bytes)?,
-                }))
+                let bulletin = Bulletin::read(&it.bytes)?;
+                if cx.peer.out(&poster).is_none() {
+                    self.watching.alerts.take(&channel, &bulletin);
+                }
+                Some(Arc::new(Opened { poster, channel, pulse_key, summary: bulletin.summary }))
             });
             let poster = self.watching.posters.entry(key).or_default();
             (poster.sealed, poster.opened) = (sealed, opened);
         }
+        self.watching.alerts.save(cx, &*self.host);
         for (key, post) in cx.peer.orders().own_watch().into_iter().flat_map(|it| it.posts.iter()) {
             if let Some(Poster { opened: Some(opened), pulses, proved, .. }) =
                 self.watching.posters.get_mut(&key)
@@ -127,7 +167,17 @@ impl Session {
     }
 }
 
-fn row(channel: &Channel, cards: Option<u32>, mut parts: Vec<Part>) -> BoardRow {
+fn shown(PostedAlert { id, name, text }: &PostedAlert) -> BoardAlert {
+    let id = format!("{:016x}", u64::from_be_bytes(id.0));
+    BoardAlert { id, name: name.clone(), text: text.clone() }
+}
+
+fn row(
+    channel: &Channel,
+    cards: Option<u32>,
+    mut parts: Vec<Part>,
+    alerts: Vec<BoardAlert>,
+) -> BoardRow {
     // If a poster is lost, its last word is that all is well. So one that misses somebody comes first.
     let size = |it: &Summary| std::cmp::Reverse((it.lost > 0, it.present));
     parts.sort_by_key(|it| (it.age >= SILENT_AFTER, size(it.summary), it.age));
@@ -140,16 +190,10 @@ fn row(channel: &Channel, cards: Option<u32>, mut parts: Vec<Part>) -> BoardRow 
     };
     let (has_silent_part, is_heard) = (silent.iter().any(is_apart), !parts.is_empty());
     let shown = if is_heard { &parts[..] } else { &silent[..silent.len().min(1)] };
-    let mut alerts = Vec::<BoardAlert>::new();
-    for (name, text) in shown
-        .iter()
-        .chain(silent.iter().filter(|it| is_apart(it)))
-        .flat_map(|it| &it.summary.alerts)
-    {
-        let alert = BoardAlert { name: name.clone(), text: text.clone() };
-        alerts.extend((!alerts.contains(&alert)).then_some(alert));
-    }
-    let mut row = BoardRow { channel: channel.to_string(), cards, alerts, ..BoardRow::default() };
+    let alert_count = alerts.len() as u32;
+    let state = if alert_count > 0 { BoardState::Alert } else { BoardState::Unheard };
+    let channel = channel.to_string();
+    let mut row = BoardRow { channel, state, cards, alerts, alert_count, ..BoardRow::default() };
     let Some(Part { summary, made, age }) = shown.first() else { return row };
     let since = |it: &(String, Option<u32>)| MissingPerson {
         name: it.0.clone(),
@@ -161,12 +205,6 @@ fn row(channel: &Channel, cards: Option<u32>, mut parts: Vec<Part>) -> BoardRow 
     (row.missing, row.age_seconds) =
         (summary.missing.iter().map(since).collect(), Some(age.as_secs()));
     (row.release, row.other_release) = (Some(summary.release.clone()), summary.other_release);
-    row.alert_count = shown
-        .iter()
-        .map(|it| it.summary.alert_count)
-        .max()
-        .unwrap_or_default()
-        .max(row.alerts.len() as u32);
     (row.frozen, row.has_call) = (summary.lacks_majority, !summary.calls.is_empty());
     (row.is_silent, row.guests) = (!is_heard, summary.guests);
     row.apart =
@@ -201,7 +239,7 @@ mod tests {
                 made: Duration::ZERO,
                 age: Duration::from_secs(age),
             };
-            row(&"MED".parse().unwrap(), Some(8), parts.iter().map(part).collect())
+            row(&"MED".parse().unwrap(), Some(8), parts.iter().map(part).collect(), Vec::new())
         };
         let state = |parts: &[(&Summary, u64)]| row(parts).state;
         let (first, successor, stranger) = (of(&[1]), of(&[2, 1]), of(&[3]));
@@ -214,7 +252,5 @@ mod tests {
         assert_eq!(state(&[(&first, 2), (&stranger, 1)]), BoardState::Missing);
         let bereft = Summary { present: 3, lost: 1, ..of(&[1]) };
         assert_eq!(row(&[(&first, 5), (&bereft, 1)]).present, 3);
-        let alarmed = Summary { alert_count: 1, ..of(&[1]) };
-        assert_eq!(state(&[(&alarmed, 600)]), BoardState::Alert);
     }
 }

@@ -166,6 +166,10 @@ pub struct Farewell {
 impl Session {
     pub fn new(now: Time, setup: Setup) -> Self {
         let Setup { name, device, card, audio, settings, sound, log, host, finished } = setup;
+        let watching = board::Watching::new(
+            settings.get(&Setting::Board).unwrap_or(&Saved::Never),
+            card.as_ref().map(|it| it.organisation()),
+        );
         Self {
             name,
             device,
@@ -181,7 +185,7 @@ impl Session {
             messages: Default::default(),
             notes: Default::default(),
             ordering: Default::default(),
-            watching: Default::default(),
+            watching,
             transmissions: Default::default(),
             next_review: None,
             next_second: now + SECOND,

@@ -59,6 +59,8 @@ pub enum ControlRequest {
     },
     Board,
     StopWatching,
+    /// Take this team's alerts off the board, or only those with these ids.
+    ClearBoard(Channel, Option<Vec<String>>),
     /// About orders to the whole organisation.
     Orders(super::OrderRequest),
     Order {
@@ -104,6 +106,7 @@ impl ControlRequest {
                 | Self::Orders(_)
                 | Self::Board
                 | Self::StopWatching
+                | Self::ClearBoard(..)
                 | Self::Plan(_)
                 | Self::Order { order: CallRequest::Leave, .. }
         ) || matches!(self, Self::Note { request, .. } if request.waits_for_disk())

@@ -89,6 +89,9 @@ impl Session {
                 }
                 board => ControlReply::Now(Report::Board(board)),
             },
+            ControlRequest::ClearBoard(channel, ids) => {
+                return self.clear_board(cx, &channel, ids, &mut sink);
+            }
             ControlRequest::StopWatching => {
                 cx.peer.set_watching(false)?;
                 self.once_orders_saved(cx, vec![Report::StoppedWatching], &sink);

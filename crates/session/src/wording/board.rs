@@ -56,7 +56,6 @@ pub fn detail(row: &BoardRow) -> String {
     let missing = Vec::from_iter(row.missing.iter().map(since).chain(unnamed));
     let is_heard = row.age_seconds.is_some();
     let parts = [
-        more(row.alert_count, row.alerts.len()).map(|it| format!("{it} more alerts.")),
         (!missing.is_empty()).then(|| format!("Missing: {}.", missing.join(", "))),
         row.frozen.then(|| "The call is cut off from its majority.".into()),
         row.apart.then(|| "The channel has another call, apart from this.".into()),

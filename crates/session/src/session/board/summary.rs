@@ -1,6 +1,5 @@
-//! What one call tells a watcher. A later release may add to its end.
+//! How one call stands, for a watcher.
 
-use muster_node::MAX_SUMMARY;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -12,9 +11,6 @@ pub(super) struct Summary {
     pub lost: u32,
     /// As many of those as fit, each with how many seconds ago that was, if it is known.
     pub missing: Vec<(String, Option<u32>)>,
-    pub alert_count: u32,
-    /// As many as fit: whose, and the start of its words.
-    pub alerts: Vec<(String, Option<String>)>,
     pub lacks_majority: bool,
     /// The worst of its poster's links.
     pub loss_percent: u8,
@@ -27,26 +23,6 @@ pub(super) struct Summary {
 }
 
 impl Summary {
-    /// The bytes of a summary, with as many names as fit, or of the word that no more will come.
-    pub fn write(mut summary: Option<Self>) -> Vec<u8> {
-        loop {
-            let bytes = postcard::to_stdvec(&summary).expect("it has a known length");
-            match &mut summary {
-                Some(it) if bytes.len() > MAX_SUMMARY && it.missing.len() > it.alerts.len() => {
-                    _ = it.missing.pop()
-                }
-                Some(it) if bytes.len() > MAX_SUMMARY && !it.alerts.is_empty() => {
-                    _ = it.alerts.pop()
-                }
-                _ => return bytes,
-            }
-        }
-    }
-
-    pub fn read(bytes: &[u8]) -> Option<Option<Self>> {
-        postcard::take_from_bytes(bytes).ok().map(|(summary, _)| summary)
-    }
-
     /// Whether it is of the same call as that one, or of a successor.
     pub fn follows(&self, earlier: &Self) -> bool {
         std::ptr::eq(self, earlier)
