@@ -104,8 +104,8 @@ const settings = line && wireSettings(send, showProblem);
 let scene;
 /** Whether the last peer said why it ended. */
 let hasEnded = false;
-/** What called for help in the last scene. The peer's end takes it off no screen. @type {Banner[]} */
-let alerts = [];
+/** What called for help in the last scene, or was left unsent. The peer's end takes it off no screen. @type {string[]} */
+let lastWords = [];
 let problem = "";
 let problemTimer = 0;
 let takingUpTimer = 0;
@@ -137,8 +137,12 @@ function handle(data) {
     return showProblem(word.problem);
   }
   hasEnded = word.scene.ending !== null;
-  if (word.scene.ending) return end(word.scene.ending);
-  alerts = word.scene.notes.cards.filter(({ mood }) => mood === "bad");
+  if (word.scene.ending) {
+    if (word.scene.notices.length > 0) lastWords = word.scene.notices;
+    return end(word.scene.ending);
+  }
+  const alerts = word.scene.notes.cards.filter(({ mood }) => mood === "bad");
+  lastWords = alerts.map(({ headline }) => `Last shown: ${headline}`);
   clearTimeout(staleTimer);
   staleTimer = handset
     ? window.setTimeout(() => line?.reopen(), HANDSET_STALE_MS)
@@ -194,7 +198,7 @@ function end(why) {
     notes: NO_NOTES,
     orders: NO_ORDERS,
     may_watch: false,
-    notices: isPassing ? [] : alerts.map(({ headline }) => `Last shown: ${headline}`),
+    notices: isPassing ? [] : lastWords,
     ending,
   });
 }

@@ -24,6 +24,7 @@ use crossterm::event::{
 use crossterm::terminal::{self, EnterAlternateScreen, LeaveAlternateScreen};
 use crossterm::{SynchronizedUpdate, cursor, execute};
 use muster_host::lock;
+use muster_screen::scene::LastWords;
 use muster_screen::{REFRESH, Screens};
 
 use self::system::{give_up_input, is_hung_up};
@@ -98,6 +99,18 @@ pub fn close() {
         if restored.recv_timeout(PATIENCE).is_err() {
             let _ = terminal::disable_raw_mode();
         }
+    });
+}
+
+/// The same at the peer's end, with `words` left where the screen was. `busy` is held until they are written.
+pub fn close_saying(words: &LastWords, busy: impl Send + 'static) {
+    // Once the screen has gone, as at a Ctrl-C, a hang-up is told in plain lines.
+    let unsent = words.unsent.iter().filter(|_| is_shown());
+    let text = String::from_iter(words.alerts.iter().chain(unsent).map(|it| format!("{it}\n")));
+    close();
+    let _ = thread::Builder::new().spawn(move || {
+        let _ = io::stdout().write_all(text.as_bytes());
+        drop(busy);
     });
 }
 

@@ -429,3 +429,20 @@ fn a_key_that_comes_together_with_a_resize_is_read() {
         window.shows(["Safety code of", "2 in the call"][usize::from(round % 2)]);
     }
 }
+
+#[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
+fn an_alert_and_an_unsent_text_stay_in_sight_after_the_screen_has_gone() {
+    let mut window = Window::open("");
+    window.devices[0].ask(&["alert", "--text", "man down"]);
+    window.shows("man down");
+    window.anns.signal(Signal::SIGSTOP);
+    window.types("t");
+    window.shows("Text to Ann's call");
+    window.types("on my way\r");
+    eventually(|| (window.devices[1].ask(&["status"])["unsent"]["texts"] == 1).then_some(()));
+    window.types("hy");
+    window.shows("\x1b[?1049l");
+    window.shows("man down");
+    window.shows("Nobody else has");
+}

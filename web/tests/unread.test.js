@@ -159,3 +159,19 @@ test("a channel that is joined from its tile or from the board gets the button",
     await sees(page, "Hold to talk on MED");
   }
 });
+
+test("a hang-up that ends the peer says that a text has not left", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const page = await (await ana.admit("Ben")).page();
+  await sees(page, "2 in the call.");
+  await ana.stop("SIGKILL");
+  await button(page, "Texts").tap();
+  await page.getByLabel("Your text").fill("on my way");
+  await page.keyboard.press("Enter");
+  await page.locator("#texts .mine").waitFor();
+  await confirm(page, "Back");
+  await button(page, "Hang up").tap();
+  await confirm(page, "Hang up");
+  await page.locator("#ending").waitFor();
+  await sees(page, "Nobody else has");
+});

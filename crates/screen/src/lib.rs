@@ -49,7 +49,7 @@ pub use self::gesture::Gesture;
 use self::page::Page;
 pub use self::page::{CERTIFICATE, HandsetDoor, Settings, is_paired};
 use self::repeat::Repeats;
-use self::scene::Scene;
+use self::scene::{LastWords, Scene};
 
 /// How often a screen looks at the peer, besides after each act.
 pub const REFRESH: Duration = Duration::from_millis(100);
@@ -116,8 +116,9 @@ impl Screens {
     }
 
     /// Shows why the session is over, and returns once the pages have been told.
-    pub fn end(&self, failure: Option<&Failure>) {
-        self.ending.get_or_init(|| Scene::ending(failure));
+    pub fn end(&self, failure: Option<&Failure>, words: &LastWords) {
+        let notices = [&words.alerts[..], &words.unsent].concat();
+        self.ending.get_or_init(|| Scene { notices, ..Scene::ending(failure) });
         let page = lock(&self.page).clone();
         page.iter().for_each(|page| page.linger(failure.is_some()));
     }

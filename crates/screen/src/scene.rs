@@ -116,6 +116,28 @@ impl Scene {
     }
 }
 
+/// What must stay in sight when the peer has gone, and its screens with it.
+#[derive(Default)]
+pub struct LastWords {
+    /// The alerts that stand, and the orders that wait for the person.
+    pub alerts: Vec<String>,
+    /// What a hang-up has left behind.
+    pub unsent: Vec<String>,
+}
+
+impl LastWords {
+    pub fn new(glance: &Glance) -> Self {
+        let cards = orders::cards(glance).0.into_iter().chain(NotesScene::new(glance).cards);
+        let alerts = cards.filter(|it| it.mood == Mood::Bad);
+        let alerts = alerts.map(|it| format!("Last shown: {}. {}", it.headline, it.detail));
+        let unsent = glance.news.iter().filter(|it| matches!(***it, Report::Unsent { .. }));
+        Self {
+            alerts: alerts.map(|it| wording::notes::printable(&it)).collect(),
+            unsent: unsent.filter_map(|it| news(it, glance)).collect(),
+        }
+    }
+}
+
 /// One notice for each warning, however many calls have it. The chosen call comes first.
 fn warnings(glance: &Glance, chosen: Option<BranchId>) -> impl Iterator<Item = String> {
     let mut calls = Vec::from_iter(&glance.calls);

@@ -60,6 +60,8 @@ struct Queued {
     delivery: Delivery,
     /// Since when all the others have been in touch and deaf, if it has yet to begin.
     shunned_since: Option<Time>,
+    /// The transmission that it says again. That is a person's talk, so it goes before any recording.
+    repeats: Option<u32>,
 }
 
 /// What has been played of a message since it last lacked listeners.
@@ -120,6 +122,12 @@ impl Session {
         Ok(ControlReply::Later(branch_id, until))
     }
 
+    /// Notes that the message which has just been queued says this transmission again.
+    pub(super) fn note_repeat(&mut self, number: u32) {
+        self.messages.queue.back_mut().into_iter().for_each(|it| it.repeats = Some(number));
+        self.transmissions.set_let_be(number, true);
+    }
+
     /// Gives up the messages for a call that can no longer be trusted.
     pub(super) fn refuse_messages(&mut self, branch_id: BranchId) {
         self.audience.fail_messages(branch_id, &Reason::NotPossible.because(UNVERIFIED));
@@ -127,7 +135,14 @@ impl Session {
 
     /// Puts first the message that is to be played now, if any can be heard.
     pub fn next_turn(&mut self, cx: &mut Context) -> Turn {
-        self.messages.queue.retain(|it| self.audience.waiter(it.until).is_some());
+        self.messages.queue.retain(|it| {
+            let is_wanted = self.audience.waiter(it.until).is_some();
+            // Those who missed that talk still have.
+            let unsaid = it.repeats.filter(|_| !is_wanted);
+            unsaid.into_iter().for_each(|number| self.transmissions.set_let_be(number, false));
+            is_wanted
+        });
+        self.messages.queue.make_contiguous().sort_by_key(|it| it.repeats.is_none());
         self.messages.is_played = !self.messages.queue.is_empty();
         for at in 0..self.messages.queue.len() {
             let Some(branch_id) = self.audible_call(cx, at) else {
@@ -135,6 +150,10 @@ impl Session {
                 continue;
             };
             self.messages.queue.make_contiguous()[..=at].rotate_right(1);
+            let mut others = self.messages.queue.iter().skip(1);
+            if let Some(overtaken) = others.position(|it| it.state == MessageState::Playing) {
+                self.set_state(overtaken + 1, MessageState::Waiting);
+            }
             let Queued { message, said, .. } = &self.messages.queue[0];
             return match message.frame(*said).filter(|_| !self.calls[&branch_id].branch.held) {
                 Some(words) => Turn::Say(branch_id, words),
@@ -285,6 +304,7 @@ impl Queued {
             went_back_to: None,
             delivery: Delivery::default(),
             shunned_since: None,
+            repeats: None,
         }
     }
 

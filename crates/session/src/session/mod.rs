@@ -160,6 +160,8 @@ pub enum Audio {
 /// The end of a session. Its readers are let go when this is dropped.
 pub struct Farewell {
     pub failure: Option<Failure>,
+    /// What a screen would have shown at the very end.
+    pub last_glance: Glance,
     _audience: Readers,
 }
 

@@ -125,11 +125,12 @@ impl Session {
         }
         let is_unwritable = cx.peer.status(cx.now).iter().any(|it| !it.writable);
         let failure = self.failure.take().or_else(|| is_unwritable.then(|| unsaved(REFUSED)));
+        let last_glance = self.glance(cx);
         let (_audience, finished) = (std::mem::take(&mut self.audience), self.finished.clone());
         // A record that could not be deleted would bring its call back.
         cx.once_stored(move |result| {
             let failure = failure.or_else(|| result.as_ref().err().map(unsaved));
-            _ = finished.send(Farewell { failure, _audience });
+            _ = finished.send(Farewell { failure, last_glance, _audience });
         });
         cx.stop();
         None

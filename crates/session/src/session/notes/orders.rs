@@ -93,7 +93,7 @@ impl Session {
             NoteRequest::Replay(number) => self.replay(cx, name, number, sink)?,
             NoteRequest::StopReplay => self.stop_replay(),
             NoteRequest::SayAgain(number) => self.say_again(cx, name, number, sink)?,
-            NoteRequest::LetBe(number) => self.transmissions.let_be(number),
+            NoteRequest::LetBe(number) => self.transmissions.set_let_be(number, true),
             NoteRequest::Share(sharing) => self.share(cx, sharing, sink)?,
             NoteRequest::Fix(position) => self.take_fix(cx, position),
         }

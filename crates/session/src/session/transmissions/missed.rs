@@ -52,8 +52,8 @@ impl Transmissions {
         Press::Settled(all.into_values().collect())
     }
 
-    pub fn let_be(&mut self, number: u32) {
-        self.all.entry(number).and_modify(|it| it.is_let_be = true);
+    pub fn set_let_be(&mut self, number: u32, is_let_be: bool) {
+        self.all.entry(number).and_modify(|it| it.is_let_be = is_let_be);
     }
 }
 
@@ -204,13 +204,11 @@ impl Session {
             it.last >= ended_at && it.missed_by().next().is_some()
         });
         let (branch_id, number, clip) = missed.unwrap_or(own);
-        self.transmissions.let_be(number);
         let say = move |session: &mut Self, cx: &mut Context, message| {
             let call = session.call_of(branch_id.call_id()).unwrap_or(branch_id).to_string();
-            if let Err(failure) =
-                session.serve(cx, ControlRequest::Say { call, message }, sink.clone())
-            {
-                sink.send(Report::Error(failure));
+            match session.serve(cx, ControlRequest::Say { call, message }, sink.clone()) {
+                Ok(()) => session.note_repeat(number),
+                Err(failure) => _ = sink.send(Report::Error(failure)),
             }
         };
         self.sound.as_ref().inspect(|sound| sound.decode(clip, Box::new(say)));
