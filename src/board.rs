@@ -42,24 +42,31 @@ impl BoardCommand {
         } else if let Some(channel) = self.clear.clone() {
             return crate::client::ask(&home, &ControlRequest::ClearBoard(channel, None), output);
         }
-        let mut board = look(&home)?;
+        let (mut board, mut saved) = look(&home)?;
         if let Some(address) = self.metrics {
-            return metrics::serve(address, output, || look(&home));
+            saved?;
+            return metrics::serve(address, output, || look(&home).map(|it| it.0));
         } else if board.is_new {
             std::thread::sleep(FIRST_ANSWERS);
-            board = BoardReport { is_new: true, ..look(&home)? };
+            (board, saved) = look(&home)?;
+            board.is_new = true;
         }
-        Ok(output.print(&Report::Board(board))?)
+        output.print(&Report::Board(board))?;
+        saved
     }
 }
 
-fn look(home: &Path) -> Result<BoardReport, Failure> {
+/// The board, and whether the watch is on the disk.
+fn look(home: &Path) -> Result<(BoardReport, Result<(), Failure>), Failure> {
     let mut found = None;
-    control::converse(home, &ControlRequest::Board, |report| {
+    let end = control::converse(home, &ControlRequest::Board, |report| {
         if let Report::Board(board) = report {
             found = Some(board);
         }
         Ok(())
-    })?;
-    found.ok_or(Reason::NoPeer.because("the peer has stopped"))
+    });
+    match found {
+        Some(board) => Ok((board, end)),
+        None => end.and(Err(Reason::NoPeer.because("the peer has stopped"))),
+    }
 }

@@ -103,6 +103,8 @@ export function wireNotes(send, unsentOrders) {
 
   // Typing goes on in a box that has just been taken away.
   addEventListener("input", drawCards);
+  // An alert's words go on a card once their question has been taken down.
+  addEventListener("close", drawCards, true);
 
   /** @param {HTMLElement} element @param {Row} row */
   function drawRow(element, { who, detail }) {

@@ -346,12 +346,18 @@ function drawCall(section, call, own, several) {
   leave.onclick = () =>
     confirm({
       question: `${verb} ${call.name}?`,
-      detail,
+      detail: hasOwnAlert(call.id) ? `Your alert still stands there. ${detail}` : detail,
       grave: { verb, act: () => order("leave") },
       applies: later,
     });
   notes.drawButtons(section, call);
   drawPeople(section, call, send);
+}
+
+/** @param {string} call */
+function hasOwnAlert(call) {
+  const cards = scene?.notes.cards.filter((card) => card.call === call) ?? [];
+  return cards.some(({ choices }) => choices.some(({ request }) => request === "cancel_alert"));
 }
 
 /** @param {HTMLElement} card @param {Ask} ask */

@@ -12,4 +12,4 @@ Area: messages. Status: fixed.
 
 **Tests.** *an alert stays on the page when its peer ends with the call*, which fails on 0.6.0, and `an_alert_is_renewed_on_the_map_after_its_call_has_ended`.
 
-**Not done.** The terminal's screen closes with its peer, and takes the alert with it. The alert is in the log, and on the disk for the next start.
+**Later.** [The terminal now leaves it in sight too.](last-words-went-with-the-screen.md)

@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 use serde_json::json;
 
-use crate::sound::{TUNE, peer, recorded_notes, save_tune};
+use crate::sound::{TUNE, peer, recorded_notes, save_tune, save_tunes};
 use crate::support::{Device, Process, eventually};
 
 #[test]
@@ -54,6 +54,25 @@ fn what_was_missed_is_told_to_both_ends_and_can_be_said_again_and_played_again()
     again.until("replay", |it| it["state"] == "interrupted");
     again.fails(3, "not_possible");
     eventually(|| (recorded_notes(&cy) == TUNE).then_some(()));
+}
+
+#[test]
+fn what_is_said_again_goes_ahead_of_a_recorded_message_which_then_goes_on() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let [short, long] = ["short.wav", "long.wav"].map(|it| ann.home.with_file_name(it));
+    save_tune(&short);
+    save_tunes(&long, 25);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let _bobs = Process::spawn(peer(&bob, &["join", &anns.ticket(), "--speaker", "out.wav"]));
+    anns.view_of(&["Ann", "Bob"]);
+    ann.ask(&["say", short.to_str().unwrap()]);
+    let number = ann.ask(&["replay", "--list"])["transmissions"][0]["number"].to_string();
+
+    let mut message = ann.run(&["say", long.to_str().unwrap()]);
+    message.until("message", |it| it["state"] == "playing");
+    assert_eq!(ann.ask(&["replay", "--say-again", &number])["state"], "said");
+    message.until("message", |it| it["state"] == "waiting");
+    message.until("message", |it| it["state"] == "playing");
 }
 
 #[test]

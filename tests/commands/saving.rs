@@ -68,6 +68,20 @@ fn no_kind_of_command_succeeds_on_a_disk_that_refuses_what_it_did() {
 }
 
 #[test]
+fn the_board_is_shown_and_fails_for_as_long_as_its_watch_is_not_saved() {
+    let [ann, _] = team();
+    let disk = BadDisk::at(&ann.home.join("calls"));
+    let mut anns = Process::spawn(disk.under(ann.peer(&["up"])));
+    anns.next("started");
+    disk.begin(Fault::Full);
+    for _ in 0..2 {
+        let mut board = ann.run(&["board"]);
+        board.fails(23, "bad_home");
+        assert!(board.printed("board"));
+    }
+}
+
+#[test]
 fn a_watch_is_stopped_on_a_device_that_never_had_one() {
     let [ann, _] = team();
     let _anns = ann.up(&[]);

@@ -36,10 +36,16 @@ pub fn pcm(samples: impl Iterator<Item = f32>) -> Vec<u8> {
 }
 
 pub fn save_tune(path: &Path) {
+    save_tunes(path, 1);
+}
+
+/// The tune, so many `times` over.
+pub fn save_tunes(path: &Path, times: usize) {
     let (sample_rate, sample_format) = (44_100, SampleFormat::Float);
     let format = WavSpec { channels: 2, sample_rate, bits_per_sample: 32, sample_format };
     let mut wav = WavWriter::create(path, format).unwrap();
-    tune(sample_rate).flat_map(|one| [one; 2]).for_each(|one| wav.write_sample(one).unwrap());
+    let samples = (0..times).flat_map(|_| tune(sample_rate));
+    samples.flat_map(|one| [one; 2]).for_each(|one| wav.write_sample(one).unwrap());
     wav.finalize().unwrap();
 }
 

@@ -43,7 +43,7 @@ test("an order fills the page until it is acknowledged, and its sender sees each
   await button(sender, "Stop recording").tap();
   await sees(sender, "Drop the voice");
   await confirm(sender, "Send");
-  await sees(sender, "Send this order to everybody?");
+  await sees(sender, "Send this order and its voice to everybody?");
   await confirm(sender, "Send the order");
 
   await reader.getByRole("alertdialog").getByText(words).waitFor();

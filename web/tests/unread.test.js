@@ -105,7 +105,7 @@ test("a cancel that a stalled peer never took is said to be so", async (t) => {
   await button(page, "Cancel it again").tap();
   await confirm(page, "Cancel the order");
   await page.getByText("may NOT have been cancelled").waitFor({ state: "detached" });
-  await sees(page, "is over");
+  assert.equal(await page.locator("#orders .standing section").count(), 0);
 });
 
 test("an alert's words outlast a restart in the middle of them", async (t) => {
@@ -160,10 +160,13 @@ test("a channel that is joined from its tile or from the board gets the button",
   }
 });
 
-test("a hang-up that ends the peer says that a text has not left", async (t) => {
+test("a hang-up that ends the peer says that an alert stands, and that a text has not left", async (t) => {
   const ana = await new Peer(t, "Ana").start("call");
-  const page = await (await ana.admit("Ben")).page();
+  const ben = await ana.admit("Ben");
+  const page = await ben.page();
   await sees(page, "2 in the call.");
+  ben.ask("alert");
+  await sees(page, "Your ALERT");
   await ana.stop("SIGKILL");
   await button(page, "Texts").tap();
   await page.getByLabel("Your text").fill("on my way");
@@ -171,7 +174,8 @@ test("a hang-up that ends the peer says that a text has not left", async (t) => 
   await page.locator("#texts .mine").waitFor();
   await confirm(page, "Back");
   await button(page, "Hang up").tap();
+  await sees(page, "Your alert still stands there.");
   await confirm(page, "Hang up");
   await page.locator("#ending").waitFor();
-  await sees(page, "Nobody else has");
+  await page.locator("#notices").getByText("Nobody else has").waitFor();
 });

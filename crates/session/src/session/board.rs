@@ -33,6 +33,8 @@ pub struct Watching {
     posters: BTreeMap<PostKey, Poster>,
     posting: Posting,
     alerts: KeptAlerts,
+    /// The edition of the shelf that has this device's watch, until the disk has taken that.
+    unsaved: Option<u64>,
 }
 
 /// What has been made of one post of this device's watch.
@@ -64,7 +66,7 @@ struct Part<'a> {
 impl Watching {
     pub fn new(saved: &Saved, organisation: Option<OrgId>) -> Self {
         let alerts = KeptAlerts::new(saved, organisation);
-        Self { posters: BTreeMap::new(), posting: Posting::default(), alerts }
+        Self { posters: BTreeMap::new(), posting: Posting::default(), alerts, unsaved: None }
     }
 }
 
@@ -76,6 +78,7 @@ impl Session {
         let is_new = !cx.peer.watches().any(|it| it.sender() == me);
         if is_new {
             cx.peer.set_watching(true)?;
+            self.watching.unsaved = Some(cx.peer.orders().edition());
         }
         self.open_bulletins(cx);
         let roll = cx.peer.roll();
@@ -101,6 +104,19 @@ impl Session {
         crate::names::sort(&mut rows, |it| &it.channel);
         rows.sort_by_key(|it| it.state);
         Ok(BoardReport { is_new, knows_teams: roll.knows_teams, teams: rows })
+    }
+
+    /// The board is shown whatever the disk does. But the command succeeds only once the watch is saved.
+    pub(super) fn serve_board(
+        &mut self,
+        cx: &mut Context,
+        sink: &mut Subscriber,
+    ) -> Result<(), Failure> {
+        sink.send(Report::Board(self.board(cx)?));
+        if self.watching.unsaved.is_some() {
+            self.once_orders_saved(cx, Vec::new(), sink);
+        }
+        Ok(())
     }
 
     /// Takes a team's alerts off this device's board: all, or those with these `ids`, which a screen has shown.
@@ -133,6 +149,7 @@ impl Session {
 
     /// Opens those that have come since the last time. It is done as they come, so that no look holds audio up.
     fn open_bulletins(&mut self, cx: &mut Context) {
+        self.watching.unsaved.take_if(|it| cx.peer.orders().has_saved(*it) == Some(true));
         let Some(watch) = cx.peer.orders().own_watch() else { return };
         let is_new = |key: &PostKey, sealed| {
             self.watching.posters.get(key).is_none_or(|it| !Arc::ptr_eq(&it.sealed, sealed))

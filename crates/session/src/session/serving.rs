@@ -82,13 +82,7 @@ impl Session {
                 return self.serve_note(cx, call, request, sink);
             }
             ControlRequest::Orders(request) => return self.serve_order(cx, request, sink),
-            ControlRequest::Board => match self.board(cx)? {
-                board if board.is_new => {
-                    self.once_orders_saved(cx, vec![Report::Board(board)], &sink);
-                    return Ok(());
-                }
-                board => ControlReply::Now(Report::Board(board)),
-            },
+            ControlRequest::Board => return self.serve_board(cx, &mut sink),
             ControlRequest::ClearBoard(channel, ids) => {
                 return self.clear_board(cx, &channel, ids, &mut sink);
             }
