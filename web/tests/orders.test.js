@@ -67,7 +67,9 @@ test("an order fills the page until it is acknowledged, and its sender sees each
   await button(sender, /^Replace$/).tap();
   await confirm(sender, "Send the order");
   await reader.getByRole("alertdialog").getByText("Use the south bridge").waitFor();
-  await eventually("the first is gone", async () => !(await sender.getByText(words).count()));
+  // The question, which is down by now, has quoted it.
+  const first = sender.locator("body > :not(#confirm)").getByText(words);
+  await eventually("the first is gone", async () => !(await first.count()));
 
   await button(sender, "Cancel it").tap();
   await confirm(sender, "Cancel the order");
