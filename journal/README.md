@@ -33,6 +33,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [One identity on two devices](twins.md) | decided |
 | [Counting votes at the entrant, and voting ahead](voting-ahead.md) | decided |
 | [Waits for a seat, after the hub](waits-for-a-seat.md) | decided |
+| [Whose answers count is settled when the question is put](whose-answers-count.md) | decided |
 
 ## Splits, regroups and merges
 
@@ -56,6 +57,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Renewing leaf keys](leaf-keys.md) | decided |
 | [Which limits of secrecy break a promise](limits-of-secrecy.md) | decided |
 | [Stated limits, and why each stays](limits-that-stay.md) | decided |
+| [One answer to whether a device is out](out-is-out.md) | decided |
 | [Keeping the expelled and the revoked out of a channel](outcasts.md) | decided |
 | [A view says how each member has come](own-tickets.md) | decided |
 | [Keys that a speaker draws and hands over](speaker-keys.md) | decided |
@@ -167,6 +169,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 
 | Entry | Status |
 | --- | --- |
+| [The board keeps alerts as facts, and they go first](alerts-on-the-board.md) | decided |
 | [A count is of people, and not of heads](counting-by-name.md) | decided |
 | [An order's end is for good, and takes no room](ends-for-good.md) | decided |
 | [Finishing orders and the board](finishing-orders.md) | decided |
@@ -182,6 +185,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 
 | Entry | Status |
 | --- | --- |
+| [A new notice overtakes the old ones](a-revocation-overtakes.md) | decided |
 | [Changes get where they are needed, for a fortnight](changes-get-there.md) | decided |
 | [How a standing channel gets its one call](channels.md) | decided |
 | [Deputies change the plan in the field](deputies.md) | decided |

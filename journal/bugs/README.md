@@ -20,6 +20,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Signers who merged back never beat again](closed-for-good.md) | fixed |
 | [Three closings that everybody could sign, and that led nowhere](closings-that-never-ended.md) | fixed |
 | [A crash during a closing froze the call](crash-in-a-closing.md) | fixed |
+| [A device said yes for a person who never had](device-said-yes-for-the-silent.md) | fixed |
 | [A takeover never ended](endless-takeover.md) | fixed |
 | [Fifty members began a takeover at once](everybody-campaigns.md) | fixed |
 | [A vote to expel vanished, or stuck with enough yeses](expulsions-forgotten.md) | fixed |
@@ -43,6 +44,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A leader that heard only in bursts kept its place, and joins waited](leader-that-hears-in-bursts.md) | fixed |
 | [A leave was pursued for 2.5 s after its person had asked again](leave-pursued-after-asking-again.md) | fixed |
 | [Somebody who was cut off was live for an instant, when given a ticket](live-for-an-instant.md) | fixed |
+| [A vote that was lost carried in a regroup](lost-vote-carried-in-a-regroup.md) | fixed |
 | [A minority took people in](minority-admits.md) | fixed |
 | [A member lacked a view for three seconds, beside the newcomer whom it had seated](newcomer-beside-a-laggard.md) | fixed |
 | [A newcomer who had waited for a vote gave up at a short outage](newcomer-gives-up-at-an-outage.md) | fixed |
@@ -67,10 +69,12 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A member was dropped just after the leader had restarted](stand-in-took-back-the-hubs-word.md) | fixed |
 | [A member's leave never reached the leader, after a takeover that nobody joined](takeover-that-nobody-joins.md) | fixed |
 | [A full disk in a call of two kept everybody else out](third-beside-a-full-disk.md) | fixed |
+| [Three yeses of six expelled after a regroup](three-of-six-after-a-regroup.md) | fixed |
 | [A tie-breaker went to the wrong member](tie-breaker-astray.md) | fixed |
 | [One card on two tablets forked an evenly split call](twins-break-ties.md) | fixed |
 | [After a restart, a confirmed no counted as the deciding yes](two-answers-from-one-person.md) | fixed |
 | [After a blackout, two newcomers take each other for their hosts](two-newcomers-doubt-each-other.md) | fixed |
+| [Two yeses of five expelled, just after two others were dropped](two-of-five-after-a-drop.md) | fixed |
 | [A newcomer who tried again could not be voted on for 10 s](two-votes-on-one-newcomer.md) | fixed |
 | [A vote was lost while somebody whose yes would carry it was away](vote-did-not-wait-for-the-undecided.md) | fixed |
 | [Votes that ended otherwise than their people had decided](votes-that-ended-wrongly.md) | fixed |
@@ -157,6 +161,8 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Four ways to lift a bar that nobody had decided to lift](bars-lifted-too-easily.md) | fixed |
 | [A new call or a merge undid an expulsion](bars-lost-by-founders.md) | fixed |
 | [`invite --cancel` printed the old ticket, and cancelled nothing](cancel-confirmed-in-vain.md) | fixed |
+| [A cancel missed a ticket that the same device had given out](cancel-missed-a-given-ticket.md) | fixed |
+| [A cancel spared somebody who had hung up just after a regroup](cancel-spared-a-leaver.md) | fixed |
 | [A cancelled ticket admitted again after two restarts](cancelled-tickets-forgotten.md) | fixed |
 | [Cancelled tickets slipped through a merge in three more ways](cancels-slipped-through-a-merge.md) | fixed |
 | [Claiming a member's incarnation kept it out](claimed-incarnation.md) | fixed |
@@ -164,6 +170,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [From the eighth regroup on, a fresh ticket was refused](eighth-regroup.md) | fixed |
 | [A thief's promise of a seat kept people out, and refused their Regroup](empty-promises.md) | fixed |
 | [A branch that had ended came back with its old key](ended-branch-kept-its-key.md) | fixed |
+| [Whom a deputy had excluded heard the guests](excluded-hears-the-guests.md) | fixed |
 | [One person, or a minority, expelled somebody by way of a regroup](expelled-by-a-minority.md) | fixed |
 | [The expelled invited a listener](expelled-invited-a-listener.md) | fixed |
 | [One who was expelled while away was never told, once the call had closed](expelled-not-told-after-a-closing.md) | fixed |
@@ -193,10 +200,14 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A link went on repeating a text to somebody who had been expelled](link-repeated-a-text-to-the-expelled.md) | fixed |
 | [`--mic FIFO` played a newcomer all that was said before it joined](live-sound-as-a-file.md) | fixed |
 | [Somebody who had regrouped alone was never told that they were expelled](lone-regrouper-was-not-told-of-its-expulsion.md) | fixed |
+| [Revoking a deputy let its lost devices back in](lost-device-returns-with-its-deputy.md) | fixed |
+| [A lost tablet's guest heard those who held its notice](lost-tablets-guest-heard-those-who-knew.md) | fixed |
 | [Microphones that opened, stayed open or stayed shut unasked](microphone-left-open.md) | fixed |
 | [Three more ways to be heard unasked](microphone-opened-three-more-ways.md) | fixed |
 | [The multicast key in use was pushed out](multicast-key-evicted.md) | fixed |
+| [Old notices held up a new one for minutes](old-notices-hold-up-a-new-one.md) | fixed |
 | [The 513th bar lifted the first](oldest-bar-forgotten.md) | fixed |
+| [A member that learnt of its own revocation froze a small call](own-notice-froze-a-call.md) | fixed |
 | [A regroup cancelled a ticket from after a revocation](regroup-cancelled-a-fresh-ticket.md) | fixed |
 | [A regrouper missed a revocation](regrouper-missed-a-revocation.md) | fixed |
 | [A thief's word was taken for an ancestor that the charter no longer listed](remote-ancestor-on-trust.md) | fixed |
@@ -207,6 +218,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A revocation was told once, and only about somebody who had a seat](revocation-told-once.md) | fixed |
 | [A revoked device invited a listener of its own](revoked-device-invites-a-listener.md) | fixed |
 | [A revoked device played frames after their speaker's warning](revoked-device-played-its-backlog.md) | fixed |
+| [Guests talked on to their revoked host, beside somebody who held the notice](revoked-host-kept-its-guests.md) | fixed |
 | [A new ticket did nothing for a seated guest, until a restart made any ticket do](seated-guest-and-a-new-ticket.md) | fixed |
 | [A second expulsion cleared the expelled's guest](second-expulsion-cleared-a-guest.md) | fixed |
 | [A member without the key kept old secrets without limit](secrets-of-the-keyless.md) | fixed |
@@ -217,8 +229,10 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Any local user could read a ticket](ticket-in-process-list.md) | fixed |
 | [A merge stranded good newcomers, and let a cancelled ticket through](ticket-judged-by-its-branch.md) | fixed |
 | [A member is told of an expulsion that only a few have voted](told-of-a-bar-of-a-few.md) | fixed |
+| [A ticket that nobody had cancelled was refused as cancelled](uncancelled-ticket-called-cancelled.md) | fixed |
 | [A speaker that lost its seat went back to those who were dropped before it](unseated-speaker-went-back.md) | fixed |
 | [Somebody whom everybody had voted out heard on, beside a full disk](voted-out-beside-a-full-disk.md) | fixed |
+| [A walk-in heard on after its card had ended](walk-in-outlives-its-card.md) | fixed |
 
 ## Routes, wireless networks and thin links
 
@@ -296,6 +310,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A restarted member never tried the one address that still worked](only-an-early-leaver-is-found.md) | fixed |
 | [Members who had all moved did not meet, though each reached one who waited outside](only-an-outsider-stayed-put.md) | fixed |
 | [Three small faults at the system's edge](small-host-faults.md) | fixed |
+| [`--uplink-kbit` was ignored beside a running peer](stated-uplink-was-not-handed-over.md) | fixed |
 
 ## Speed and figures
 
@@ -334,6 +349,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [`say` exited with 0 though its only listener lost the message](say-outran-a-gateway.md) | fixed |
 | [`say` exited with 0 though words had reached nobody](say-passed-over-words-that-reached-nobody.md) | fixed |
 | [`say` passed over what followed a WAV](say-passes-over-sound.md) | fixed |
+| [`say` exited with 0 though it had skipped its repeat](say-skipped-its-repeat.md) | fixed |
 | [`say` exited with 0 though its only listener had lost words](say-was-not-told-of-a-short-loss.md) | fixed |
 | [The start of a sudden sound was dropped](sudden-sound-dropped.md) | fixed |
 | [`say` refused a WAV whose tags say SHERIFF](wav-tags.md) | fixed |
@@ -343,6 +359,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
 | [The end of a shift swallowed an alert, or a request to stop](acts-during-the-end-of-a-shift.md) | fixed |
@@ -359,6 +376,8 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [An alert mistook its copies](alert-mistook-its-copies.md) | fixed |
 | [An alert stayed with somebody who could not take it](alert-stays-with-a-leaver.md) | fixed |
 | [An alert's position was lost or misdated, and a map kept a cleared alert](alerts-position-lost-or-misdated.md) | fixed |
+| [Over a satellite, a big board stopped filling and showed no alert](big-board-never-filled.md) | fixed |
+| [The board lost alerts, and kept a cancelled one](board-lost-an-alert.md) | fixed |
 | [A cancel after a hang-up told nobody](cancel-after-a-hang-up-told-nobody.md) | fixed |
 | [A cancelled alert kept standing for somebody who never had an earlier one](cancel-missed-a-latecomers-copy.md) | fixed |
 | [A cancel missed an alert that a disk had lost, or whose call had ended](cancel-missed-lost-and-ended.md) | fixed |
@@ -367,6 +386,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A cancelled alert was raised at a reader who got it ahead of its cancel](cancelled-alert-ahead-of-its-cancel.md) | fixed |
 | [A cancelled alert came back, and stood for good](cancelled-alert-came-back.md) | fixed |
 | [A cancelled alert alarmed the next shift](cancelled-alert-outlived-its-cancel.md) | fixed |
+| [A cancelled alert's words stayed in the place of a standing one's](cancelled-alerts-words-stayed.md) | fixed |
 | [A cleared alert vanished again by itself](cleared-alert-vanished-again.md) | fixed |
 | [An order read `complete` while somebody had never had it](complete-with-somebody-missing.md) | fixed |
 | [Counts and roll calls forgot the dropped, and gave wrong ages](counts-forget-the-dropped.md) | fixed |
@@ -402,6 +422,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A position that had reached nobody was not sent again](position-not-sent-on-return.md) | fixed |
 | [An urgent press stood twice, after its cancel, or not at all](presses-doubled-misplaced-and-missing.md) | fixed |
 | [A reader is struck for a seat that it never took](reader-struck-for-an-unsaved-seat.md) | fixed |
+| [Real CAP messages were refused, garbled or cut](real-cap-messages-failed.md) | fixed |
 | [An urgent press that was refused raised no alert](refused-urgent-raised-no-alert.md) | fixed |
 | [A roll call came back to its caller without its names](roll-call-came-back-without-names.md) | fixed |
 | [A new card, or a handset's removal, left a roll call that nobody could end](roll-call-outlived-its-caller.md) | fixed |
@@ -451,6 +472,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [After a crash, texts and urgent presses went to a dead rung call](commands-go-to-a-dead-rung-call.md) | fixed |
 | [Two offices that had declared channels equally often never agreed](declared-channels-tie.md) | fixed |
 | [A killed `org backup` left a draft that held the key](draft-with-the-key.md) | fixed |
+| [End shift kept the card while the log's disk hung](end-shift-waits-for-the-log.md) | fixed |
 | [`enrol` without its folder, and first starts on a full disk](enrol-and-first-starts.md) | fixed |
 | [`enrol` left out people who needed a new card](enrol-forgot-who-was-owed.md) | fixed |
 | [On a channel, a ticket left the frozen call beside the live one](frozen-call-beside-its-successor.md) | fixed |
@@ -459,6 +481,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A channel's guest who had regrouped stayed alone for good](guests-alone.md) | fixed |
 | [A kept division split as its new cards were handed out](kept-division-split.md) | fixed |
 | [Whoever hung up a rung call could go on leaving it long after](leaver-outlives-a-rung-call.md) | fixed |
+| [Missed rings were dropped](missed-rings-were-dropped.md) | fixed |
 | [A new card did not take its holder off a channel](new-card-old-channel.md) | fixed |
 | [A device's next holder stayed out of the channels that the last had left](next-holder-left-out.md) | fixed |
 | [Fresh tablets that learnt the old notices froze a healthy call](notices-hold-up-votes.md) | fixed |
@@ -466,6 +489,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [The office forgot who has rights, who is owed a card, and its own channels](office-forgot-rights.md) | fixed |
 | [The office's commands misled](office-misled.md) | fixed |
 | [A shared file, a full list or a spoilt label lost a revocation](offices-lose-a-revocation.md) | fixed |
+| [One callsign meant two cards in the plan](one-callsign-two-cards.md) | fixed |
 | [`--only` leaves somebody on the channels of an old card](only-misses-an-old-card.md) | fixed |
 | [A request to open a call outlived a hang-up](open-outlives-hang-up.md) | fixed |
 | [`org revoke` wrote to a later release's home](org-in-a-later-home.md) | fixed |
@@ -476,6 +500,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [`org revoke Max` revoked the holder of the callsign MAX](revoke-name-or-callsign.md) | fixed |
 | [A revoked device took a notice, and a restart forgot callsigns](revoked-device-took-a-notice.md) | fixed |
 | [A revoked device learnt names from rings](revoked-learns-names.md) | fixed |
+| [Most places knew only the office's revocations](revoked-only-by-the-office.md) | fixed |
 | [Seven more rosters gave wrong cards](rosters-misread-a-fourth-time.md) | fixed |
 | [Nine more rosters gave wrong cards, or none](rosters-misread-again.md) | fixed |
 | [Eight more rosters gave wrong cards in silence](rosters-misread-once-more.md) | fixed |
@@ -489,12 +514,14 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Card holders were called guests](unchecked-called-guest.md) | fixed |
 | [A status that could not be read gave a card](unread-status-gave-a-card.md) | fixed |
 | [`walk-in` shows no code the next morning](walk-in-shows-no-code.md) | fixed |
+| [A watch outlived its right](watch-outlives-its-right.md) | fixed |
 | [A recorder follows a move, and a closing undoes a leave](who-follows-a-move.md) | fixed |
 
 ## The page, the terminal and the commands
 
 | Entry | Status |
 | --- | --- |
+| [A box cut a list of channels, and made a new one of the stump](a-box-cut-a-list-of-channels.md) | fixed |
 | [Regroup moved the talk button to another channel](acted-before-the-events.md) | fixed |
 | [A key answered a question that the terminal had not shown](answer-to-an-undrawn-question.md) | fixed |
 | [Yes to "Expel Max?" let Max in](answer-to-the-other-question.md) | fixed |
@@ -507,27 +534,35 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A dead recorder was listed as a missing person](dead-recorder-on-a-roll.md) | fixed |
 | [Whoever was expelled did not read so on the page](expelled-not-told-on-the-page.md) | fixed |
 | [A false notice moved the page under a tap, and failed CI](false-fault-of-sound-moves-the-page.md) | fixed |
+| [A forgotten *Replace it* ended an evacuation](forgotten-replace-ended-an-order.md) | fixed |
 | [*Heard by* fell to 0 long after a short outage](heard-by-fell-ten-seconds-late.md) | fixed |
 | [After a regroup, those heard from the old call were not shown, and were logged as strangers](heard-from-the-old-call.md) | fixed |
 | [A loudspeaker that had hung counted as hearing](hung-loudspeaker-counted.md) | fixed |
 | [A page that hung kept the system's microphone on the air](hung-page-held-the-button.md) | fixed |
 | [Beside `up`, `join` waited without a word](join-beside-up-said-nothing.md) | fixed |
+| [Join left the button on the old channel](join-left-the-button-behind.md) | fixed |
 | [A peer that was stopping took a join](join-while-stopping.md) | fixed |
 | [A key that came together with a resize was not read](key-with-a-resize.md) | fixed |
 | [In the terminal, an urgent press cast a yes on a vote that was never shown](keys-fell-through-a-sheet.md) | fixed |
 | [A stalled terminal still took keys for help for a paste](keys-for-help-taken-for-a-paste.md) | fixed |
 | [Keys that came together acted on the screen from before them](keys-that-come-together.md) | fixed |
+| [A slow reader lost the last events, and was not told](last-events-lost-untold.md) | fixed |
+| [An alert, and word of an unsent text, went with the screen](last-words-went-with-the-screen.md) | fixed |
 | [Missed talk went untold, or was said again to the wrong people](missed-talk-misdirected.md) | fixed |
+| [The next order opened past its words](next-order-opened-past-its-words.md) | fixed |
 | [A vote that nobody answered was reported as a refusal](no-answer-taken-for-a-no.md) | fixed |
 | ["Nobody is on the channel", beside three who were](no-call-on-a-live-channel.md) | fixed |
 | [An open microphone that had failed looked muted](open-and-missing-microphone.md) | fixed |
 | [The screen said Muted while the microphone was open](open-on-a-silent-channel.md) | fixed |
+| [The page lost a cancel, an alert's words and a draft, and said nothing](page-lost-a-cancel-and-typed-words.md) | fixed |
 | [The page dropped an unraised alert, or raised a cancelled one](page-misjudges-an-unraised-alert.md) | fixed |
 | [The page said smaller things that were not so](page-said-what-was-not-so.md) | fixed |
 | [A page was slow to find its peer again, and kept an old refusal](page-slow-to-return.md) | fixed |
+| [Pair again cut off a phone in use, unasked](pair-again-did-not-ask.md) | fixed |
 | [A press on an offer did too much, or nothing](press-on-an-offer.md) | fixed |
 | [The page said "NOT sent" of a text that had been read](read-text-called-unsent.md) | fixed |
 | [A listener who restarted at once was not named](restarted-listener-not-named.md) | fixed |
+| [*Say it again* waited behind a recorded message](say-it-again-waited-behind-a-message.md) | fixed |
 | [Stopping one `talk` ended another](second-talk-ends-the-first.md) | fixed |
 | [A sentence in a second's outage was lost, and nobody was told](short-press-lost-untold.md) | fixed |
 | [A handset that played nothing counted in *Heard by*](silent-handset-counted.md) | fixed |
@@ -545,6 +580,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [The text box lost and moved words, and the screens hid what did not fit](text-box-loses-words.md) | fixed |
 | [Of two cards in one picture, the page took one](two-cards-in-a-picture.md) | fixed |
 | [Typed words opened the microphone](typed-words-open-the-microphone.md) | fixed |
+| [Typing into Alert pressed Back, and then opened the microphone](typing-into-alert-pressed-back.md) | fixed |
 | [Commands said what was not so](untrue-words.md) | fixed |
 | [The urgent bar vanished with its speaker](urgent-bar-vanishes.md) | fixed |
 | [A vote went to another call than the one that asked](vote-in-the-wrong-call.md) | fixed |
@@ -661,6 +697,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A peer did not start on a disk with no free inode](no-inode-for-the-socket.md) | fixed |
 | [Under Wine, a file that had been renamed was taken for moved](renamed-file-taken-for-moved-on-windows.md) | fixed |
 | [Views and recordings went into files that had been moved away](saves-into-a-moved-file.md) | fixed |
+| [A second `board` succeeded though its watch was still unsaved](second-board-hid-an-unsaved-watch.md) | fixed |
 | [What was shown or confirmed was not saved](shown-and-not-saved.md) | fixed |
 | [SIGTERM said that it had hung up, with the disk still behind](signal-outran-the-disk.md) | fixed |
 | [A stalled disk hung `leave` and `notice`](stalled-disk-hangs-commands.md) | fixed |
