@@ -18,7 +18,9 @@ Testers (models) showed [two leaks of sound](bugs/walk-in-outlives-its-card.md) 
 | A deputy's revocation | Yes | A drop |
 | A walk-in's card has ended | No, but the person signs in again with a new key | A drop |
 
-Those consequences are all that may ask for the reason. Every screen and the log mark all three `revoked`. Only the device's own screen says that its card has *ended*.
+Those consequences are all that may ask for the reason. Screens and the log mark the first two `revoked`, and the third `lapsed`.
+
+**A wrong guess** was that one mark would do. A tester (a model) read *ALERT from revoked Wes*, with no callsign, of a volunteer whose period had only ended.
 
 ### Who is a walk-in
 

@@ -21,7 +21,7 @@ Nearby were five more. A text lost its mark at a restart, whoever had revoked it
 
 **Cause.** Each composed its own answer. The mark was kept only for those whom this run had seen seated, and the notice that was shown only by the call.
 
-**Fix.** All [ask one function](../out-is-out.md). The log has a line `out`, which holds until a later line has that card. The mark is worked out for the authors of all held notes.
+**Fix.** All [ask one function](../out-is-out.md). The log has a line `out`, which holds until the next. A first version ended it with that device's next card, which comes a moment after its join, so a tester found a reinstated device joining as `revoked`. The mark is worked out for the authors of all held notes.
 
 **Tests.** Those in `tests/commands/organisation/out.rs`, which found the order, and `the_doctor_fails_a_device_whose_card_is_damaged` with its neighbour.
 

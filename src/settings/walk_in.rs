@@ -66,12 +66,14 @@ impl DeviceSettings {
                 }
             };
             output.print(&Report::Plan(offer))?;
-            if agreed || agrees()? {
-                let Some(loss) = self.take_offer(&id, "")?["loss"].as_str().map(str::to_owned)
-                else {
-                    return Ok(());
-                };
-                return Err(Reason::NotPossible.because(format!("the card was not taken. {loss}")));
+            // What a card that has ended has not sent, it never can. So the person is told, and may go on.
+            let mut told = String::new();
+            while agreed || agrees()? {
+                match self.take_offer(&id, &told)?["loss"].as_str() {
+                    Some(loss) => loss.clone_into(&mut told),
+                    None => return Ok(()),
+                }
+                eprintln!("Taking the card loses this. {told}");
             }
         }
     }

@@ -20,6 +20,7 @@ use muster_session::report::{AlertChange, OrderCountReport};
 use super::facts::{self, Facts};
 use super::orders::{self, ORDERS};
 use super::overdue::OverdueLog;
+use super::papers::OutState;
 use super::progress::Progress;
 use super::provenance::PROMPT;
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
@@ -109,7 +110,7 @@ impl LogPort for LogKeeper {
                     *of != branch_id
                         || view.seat(device).is_some()
                         || *kind == Paper::Notice && view.barred.contains(device)
-                        || *kind == Paper::Out && view.absentee(device).is_some()
+                        || matches!(kind, Paper::Out(_)) && view.absentee(device).is_some()
                 });
                 let time = Moment::ago(passage.age);
                 let late = !peer.is_seated_by(view)
@@ -165,27 +166,27 @@ impl LogPort for LogKeeper {
             );
         }
         for credential in peer.verified(view.branch_id()) {
-            if self.vetted.remove(&(branch_id, credential.device, Paper::Out)) {
-                self.vetted.remove(&(branch_id, credential.device, Paper::Card));
-            }
             self.show(branch_id, credential.device, Paper::Card, LogEntry::Card { credential });
         }
         let people = view.seats.iter().map(|seat| &seat.device).chain(view.barred.iter());
         // Whom the plan puts out is dropped, and not barred.
         let absent = view.absent.iter().map(|gone| &gone.device);
         for &device in people.chain(absent.filter(|it| peer.notices().get(it).is_none())) {
-            match (peer.out(&device), peer.notices().get(&device).cloned()) {
+            let state = match (peer.out(&device), peer.notices().get(&device).cloned()) {
                 (Some(Out::Noticed), Some(notice)) => {
-                    self.show(branch_id, device, Paper::Notice, LogEntry::Revoked { notice })
+                    self.show(branch_id, device, Paper::Notice, LogEntry::Revoked { notice });
+                    continue;
                 }
-                (Some(Out::Revoked(_) | Out::Lapsed), _) => {
-                    let callsign = peer.plan().callsign_of(&device).cloned();
-                    let entry = LogEntry::Out { device: device.to_string(), callsign };
-                    self.show(branch_id, device, Paper::Out, entry)
-                }
-                // A guest has only a member's word for it.
-                (Some(Out::Noticed), None) | (None, _) => {}
-            }
+                (Some(Out::Revoked(_)), _) => OutState::Revoked,
+                (Some(Out::Lapsed), _) => OutState::Lapsed,
+                // An earlier run may have logged it as out.
+                (None, _) if peer.plan().was_revoked(&device) => OutState::Back,
+                // A guest has only a member's word for a notice.
+                (Some(Out::Noticed), None) | (None, _) => continue,
+            };
+            let callsign = peer.plan().callsign_of(&device).cloned();
+            let entry = LogEntry::Out { device: device.to_string(), callsign, state };
+            self.show(branch_id, device, Paper::Out(state), entry)
         }
     }
 
@@ -418,9 +419,10 @@ impl LogKeeper {
         }
         // Whatever comes after a notice in the log is marked as revoked.
         self.end_talk(|of, _| {
-            matches!(kind, Paper::Notice | Paper::Out) && of == (branch_id, device)
+            matches!(kind, Paper::Notice | Paper::Out(_)) && of == (branch_id, device)
         });
         if self.note(Moment::now(), branch_id, LogNews::Paper(device, kind, paper)) {
+            kind.replaces().for_each(|other| _ = self.vetted.remove(&(branch_id, device, other)));
             self.vetted.insert((branch_id, device, kind));
         }
     }

@@ -82,8 +82,13 @@ enum LogEntry {
     Card { credential: muster_node::Credential },
     /// The device holds this notice about somebody in the call.
     Revoked { notice: muster_node::Notice },
-    /// The deputies' plan puts that device out, until a later line has its card.
-    Out { device: String, callsign: Option<Name> },
+    /// What the deputies' plan says of that device from now on.
+    Out {
+        device: String,
+        callsign: Option<Name>,
+        #[serde(default)]
+        state: papers::OutState,
+    },
     /// That device was asked for its card, and has none of this organisation's.
     Guest { device: String },
     /// Only in the logs of earlier releases: that device may be heard, though the chain may never name it.

@@ -1,10 +1,10 @@
 //! Who was who in one call: the credentials and notices that the log's device was shown there.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use jiff::{SignedDuration, Timestamp};
 use muster_node::{Credential, Name, OrgId};
+use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use unicode_security::skeleton;
 
@@ -16,8 +16,19 @@ const SPREADS_IN: SignedDuration = SignedDuration::from_secs(10);
 /// If nothing says that a device asked, only a notice of the same moment was the cause.
 const REVIEWED_IN: SignedDuration = SignedDuration::from_millis(1_500);
 
-/// Some places in the log, and a callsign.
-type Stretch = (Range<usize>, Option<Name>);
+/// Why the plan has a device out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutState {
+    #[default]
+    Revoked,
+    Lapsed,
+    /// It has been revoked, and no longer is.
+    Back,
+}
+
+/// A place in the log, what holds from there, and a callsign.
+type Change = (usize, OutState, Option<Name>);
 
 /// They arrive after the joins that they explain, so all are read before any view.
 #[derive(Default)]
@@ -29,8 +40,8 @@ pub struct LoggedPapers {
     pub guests: BTreeSet<String>,
     /// The callsign of each revoked device, and the notice's first place and time in the log.
     revoked: BTreeMap<(OrgId, String), (Name, usize, Timestamp)>,
-    /// When the deputies' plan had each device out.
-    out: BTreeMap<String, Vec<Stretch>>,
+    /// What the deputies' plan has said of each device.
+    out: BTreeMap<String, Vec<Change>>,
 }
 
 /// What a row says of somebody besides their name.
@@ -49,8 +60,6 @@ impl LoggedPapers {
                 self.organisation = Some(it.organisation);
                 let shown = self.credentials.entry(it.device.to_string()).or_default();
                 shown.insert(it.organisation, it.clone());
-                let stretches = self.out.get_mut(&it.device.to_string()).into_iter().flatten();
-                stretches.for_each(|(places, _)| places.end = places.end.min(place));
             }
             LogEntry::Revoked { notice: it } if it.is_from(it.organisation) => {
                 self.organisation = Some(it.organisation);
@@ -60,9 +69,8 @@ impl LoggedPapers {
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
                 return Err("a card or notice is not signed by its organisation");
             }
-            LogEntry::Out { device, callsign } => {
-                let stretch = (place..usize::MAX, callsign.clone());
-                self.out.entry(device.clone()).or_default().push(stretch);
+            LogEntry::Out { device, callsign, state } => {
+                self.out.entry(device.clone()).or_default().push((place, *state, callsign.clone()))
             }
             LogEntry::Guest { device } => _ = self.guests.insert(device.clone()),
             _ => {}
@@ -98,11 +106,15 @@ impl LoggedPapers {
         let credential = shown.clone().find(|it| it.organisation == ours);
         let revoked = self.revoked.get(&(ours, device.to_owned()));
         let revoked = revoked.filter(|it| Some(it.1) <= place);
-        let mut stretches = self.out.get(device).into_iter().flatten();
-        let out = stretches.find(|(places, _)| place.is_some_and(|it| places.contains(&it)));
-        let revoked = revoked.map(|it| Some(&it.0)).or(out.map(|it| it.1.as_ref()));
-        let (mark, callsign) = match (revoked, credential, shown.next()) {
-            (Some(callsign), ..) => ("revoked", callsign),
+        let change = self.out.get(device).into_iter().flatten().rfind(|it| Some(it.0) <= place);
+        let out = change.and_then(|(_, state, callsign)| match state {
+            OutState::Revoked => Some(("revoked", callsign.as_ref())),
+            OutState::Lapsed => Some(("lapsed", callsign.as_ref())),
+            OutState::Back => None,
+        });
+        let out = revoked.map(|it| ("revoked", Some(&it.0))).or(out);
+        let (mark, callsign) = match (out, credential, shown.next()) {
+            (Some(marks), ..) => marks,
             (None, Some(credential), _) => ("verified", Some(&credential.callsign)),
             (None, None, Some(credential)) => ("former", Some(&credential.callsign)),
             (None, None, None) => ("guest", None),

@@ -15,6 +15,7 @@ use muster_node::{BranchId, CROWD, ChainLink, DeviceId, Passage, View, ViewNumbe
 use super::chain::Auditor;
 use super::files::{self, FOLDER, OpenLog, Reading, VERSION};
 use super::noted::Noted;
+use super::papers::OutState;
 use super::{LogEntry, LogLine, Moment, NOWHERE, arrears};
 
 /// How long a line may wait to be synced. Votes share the disk, and must not queue behind it.
@@ -47,8 +48,16 @@ pub enum LogNews {
 pub enum Paper {
     Card,
     Notice,
-    Out,
+    Out(OutState),
     Guest,
+}
+
+impl Paper {
+    /// The papers about the same device that this one outdates.
+    pub fn replaces(self) -> impl Iterator<Item = Self> {
+        let all = [OutState::Revoked, OutState::Lapsed, OutState::Back].map(Self::Out);
+        all.into_iter().filter(move |it| matches!(self, Self::Out(_)) && *it != self)
+    }
 }
 
 pub enum ToWriter {
@@ -363,8 +372,8 @@ impl LogWriter {
                 entries
             }
             LogNews::Paper(device, kind, paper) => {
-                if kind == Paper::Card {
-                    self.context.papers.remove(&(branch_id, device, Paper::Out));
+                for other in kind.replaces() {
+                    self.context.papers.remove(&(branch_id, device, other));
                 }
                 self.context.papers.insert((branch_id, device, kind), paper.clone());
                 vec![paper]

@@ -67,16 +67,16 @@ impl Team {
 
     fn expect_out(self, (status, reason): (i32, &str)) {
         let ((ann, _), (wes, _)) = (&self.others[1], &self.wes);
+        let mark = if status == LAPSED.0 { "lapsed" } else { "revoked" };
+        let text = format!("Text from {mark} Wes");
         // The call, its texts, and the log.
         wait(|| !self.is_seated());
-        wait(|| ann.words(&["status"]).contains("Text from revoked Wes"));
-        wait(|| ann.words(&["log"]).contains("[revoked] Wes (W1)"));
+        wait(|| ann.words(&["status"]).contains(&text));
+        wait(|| ann.words(&["log"]).contains(&format!("[{mark}] Wes (W1)")));
         assert!(!ann.words(&["status"]).contains("Lost on"));
 
         // Its own screens and commands.
-        wait(|| {
-            wes.ask(&["status"])[if status == LAPSED.0 { "lapsed" } else { "revoked" }] == true
-        });
+        wait(|| wes.ask(&["status"])[mark] == true);
         assert!(!wes.words(&["status"]).contains("The bridge is open"));
         wes.run(&["ring", "A1"]).fails(status, reason);
         assert!(wes.run(&["order", "Go"]).exit() != 0 && wes.run(&["board"]).exit() != 0);
@@ -89,7 +89,7 @@ impl Team {
         wait(|| init() == Some(status));
         drop(anns);
         let anns = ann.up(&[]);
-        wait(|| ann.words(&["status"]).contains("Text from revoked Wes"));
+        wait(|| ann.words(&["status"]).contains(&text));
         drop(anns);
         ann.run(&["init", &card, "--replace"]).fails(status, reason);
     }
@@ -163,4 +163,23 @@ fn until_a_deputy_lifts_what_a_revoked_one_has_signed() {
     team.wes.0.ask(&["text", "Back again"]);
     let log = || team.others[1].0.words(&["log"]);
     wait(|| log().lines().any(|it| it.contains("Back again") && it.contains("[verified] Wes")));
+    assert!(!log().contains("[revoked] Wes (W1) joined"), "{}", log());
+}
+
+#[test]
+fn a_walk_in_signs_in_again_though_the_cancel_of_their_alert_can_never_leave() {
+    let team = Team::new(true);
+    let Team { others: [_, (ann, _), ..], wes: (wes, _), .. } = &team;
+    wes.ask(&["alert"]);
+    wait(|| ann.words(&["status"]).contains("ALERT"));
+    team.deputy(&["close-period"]);
+    wait(|| wes.ask(&["status"])["lapsed"] == true && !team.is_seated());
+    assert!(ann.words(&["status"]).contains("lapsed Wes (W1)"));
+    wes.run(&["alert", "--cancel"]).exit();
+    let Team { others, wes: (wes, process), .. } = team;
+    drop(process);
+    let mut again = wes.start(&["walk-in", "--yes"]);
+    let code = again.until("plan", |it| it["plan"] == "code");
+    others[0].0.ask(&["vouch", code["code"].as_str().unwrap(), "Wes", "--on", "MED-1"]);
+    is_with(&mut again, "MED-1", &["Dee", "Ann", "Bo", "Ed", "Wes"]);
 }

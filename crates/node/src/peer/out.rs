@@ -12,6 +12,8 @@ pub struct Outcast {
     pub device: DeviceId,
     /// Whose it was.
     pub callsign: Name,
+    /// Why.
+    pub why: Out,
     /// The office's, if that is the cause.
     pub notice: Option<Notice>,
 }
@@ -37,12 +39,12 @@ impl Peer {
         let Some(call) = self.calls.branch(branch_id).map(|it| &it.membership) else {
             return Vec::new();
         };
-        let out = call.listening_seats().filter(|seat| call.out(&seat.device).is_some());
-        out.map(|seat| {
+        let out = call.listening_seats().filter_map(|seat| Some((seat, call.out(&seat.device)?)));
+        out.map(|(seat, why)| {
             let (device, notice) = (seat.device, call.warning_of(&seat.device).cloned());
             let callsign = notice.as_ref().map(|it| &it.callsign);
             let callsign = callsign.or(call.callsign(&device)).or(self.plan().callsign_of(&device));
-            Outcast { device, callsign: callsign.unwrap_or(&seat.name).clone(), notice }
+            Outcast { device, callsign: callsign.unwrap_or(&seat.name).clone(), why, notice }
         })
         .collect()
     }

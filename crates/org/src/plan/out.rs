@@ -20,6 +20,16 @@ pub enum Out {
     Lapsed,
 }
 
+impl Out {
+    /// What screens and the log put before its name. A walk-in whose period is over has done nothing to be revoked for.
+    pub fn mark(self) -> &'static str {
+        match self {
+            Self::Noticed | Self::Revoked(_) => "revoked",
+            Self::Lapsed => "lapsed",
+        }
+    }
+}
+
 /// Who has signed a device's card.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Issuer {
@@ -61,6 +71,11 @@ impl<'a> Reading<'a> {
     pub fn holder_out(self, card: &Card) -> Option<Out> {
         let who = card.credential();
         card.is_erased().then_some(Out::Noticed).or_else(|| self.out(&who.device, who.issuer()))
+    }
+
+    /// Whether a deputy has ever revoked `device`, though that may no longer bind.
+    pub fn was_revoked(self, device: &DeviceId) -> bool {
+        self.plan.about(Topic::Lost(*device)).next().is_some()
     }
 
     /// What the papers that can put `device` out call its holder.

@@ -179,6 +179,9 @@ pub struct Disowned {
     pub device: String,
     /// Empty if only the deputies' plan puts it out.
     pub notice: String,
+    /// Whether it is a walk-in whose card has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lapsed: bool,
 }
 
 impl Organisation {
@@ -240,7 +243,7 @@ impl Cardholder {
 impl Disowned {
     pub fn of(notice: &Notice) -> Self {
         let (callsign, device) = (notice.callsign.to_string(), notice.device.to_string());
-        Self { callsign, device, notice: notice.text() }
+        Self { callsign, device, notice: notice.text(), lapsed: false }
     }
 }
 

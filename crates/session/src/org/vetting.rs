@@ -1,6 +1,6 @@
 //! Who in a call is who they say, as this device's organisation has it.
 
-use muster_node::{BranchId, CallStatus, Notice, Outcast, Peer};
+use muster_node::{BranchId, CallStatus, Notice, Out, Outcast, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::news::{CardHolder, Disowned};
@@ -44,7 +44,9 @@ impl Vetting {
     pub fn mark(&self, device: &str) -> Option<&'static str> {
         match self.holder(device) {
             Some(_) => Some("verified"),
-            None if self.revoked.iter().any(|one| one.device == device) => Some("revoked"),
+            None if let Some(one) = self.revoked.iter().find(|one| one.device == device) => {
+                Some(one.mark())
+            }
             None if self.guests.iter().any(|one| one == device) => Some("guest"),
             None => self.enrolled.then_some("unchecked"),
         }
@@ -88,15 +90,24 @@ impl Vetting {
 }
 
 impl Disowned {
-    pub fn listening(Outcast { device, callsign, notice }: &Outcast) -> Self {
+    pub fn listening(Outcast { device, callsign, why, notice }: &Outcast) -> Self {
         let notice = notice.as_ref().map(Notice::text).unwrap_or_default();
-        Self { callsign: callsign.to_string(), device: device.to_string(), notice }
+        Self {
+            callsign: callsign.to_string(),
+            device: device.to_string(),
+            notice,
+            lapsed: *why == Out::Lapsed,
+        }
+    }
+
+    fn mark(&self) -> &'static str {
+        if self.lapsed { Out::Lapsed } else { Out::Noticed }.mark()
     }
 
     /// `listed` is what the call's list has for it.
     pub fn warning(&self, listed: Option<&str>) -> String {
         let Self { callsign, device, .. } = self;
         let name = listed.map_or(tag(callsign, device), |name| format!("of {name} ({callsign})"));
-        format!("The revoked device {name} is still in this call. It cannot hear you.")
+        format!("The {} device {name} is still in this call. It cannot hear you.", self.mark())
     }
 }

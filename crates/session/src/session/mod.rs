@@ -120,7 +120,7 @@ pub struct Session {
     /// Whether somebody has refused this device's card as revoked, and no channel has seated it since.
     is_disowned: bool,
     /// See [`Self::review_authors`].
-    out_authors: std::collections::BTreeSet<DeviceId>,
+    out_authors: BTreeMap<DeviceId, out::OutMark>,
     /// Why each call that has put this device out did so, by name, until it has a seat there again.
     put_out: BTreeMap<String, Failure>,
     /// How the call that ended last went wrong.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_node::{Context, Out, Refusal};
+use muster_node::{Context, DeviceId, Name, Out, Refusal};
 
 use super::Session;
 use crate::failure::{Failure, Reason};
@@ -14,6 +14,21 @@ impl From<Out> for Failure {
             Out::Noticed | Out::Revoked(_) => Refusal::Revoked.into(),
             Out::Lapsed => Reason::NotOnCard.because(crate::wording::LAPSED),
         }
+    }
+}
+
+/// How a device that is out is named. A revoked one may be in any hands, so it loses its callsign.
+pub struct OutMark(Out, Option<Name>);
+
+impl OutMark {
+    pub fn of(cx: &Context, device: &DeviceId) -> Option<Self> {
+        let why = cx.peer.out(device)?;
+        Some(Self(why, cx.peer.plan().callsign_of(device).filter(|_| why == Out::Lapsed).cloned()))
+    }
+
+    pub fn subject(&self, name: &str) -> String {
+        let callsign = self.1.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
+        format!("{} {name}{callsign}", self.0.mark())
     }
 }
 
@@ -31,7 +46,8 @@ impl Session {
     /// Finds the authors of held notes who are out. This run may never have seen them seated.
     pub(super) fn review_authors(&mut self, cx: &Context) {
         let authors = BTreeSet::from_iter(cx.peer.board().all().map(|it| it.note.author));
-        self.out_authors = authors.into_iter().filter(|it| cx.peer.out(it).is_some()).collect();
+        self.out_authors =
+            authors.into_iter().filter_map(|it| Some((it, OutMark::of(cx, &it)?))).collect();
     }
 
     pub(super) fn refuse_if_out(&self, cx: &Context) -> Result<(), Failure> {

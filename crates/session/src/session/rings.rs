@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_node::{
-    BranchId, CallId, Context, Direction, Miss, Name, Peer, Ring, RingError, RingId, RingState,
-    Time,
+    BranchId, CallId, Context, Direction, Miss, Name, Out, Peer, Ring, RingError, RingId,
+    RingState, Time,
 };
 use muster_voice::{Microphone, Tone};
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ impl Rings {
             let seated = view.seats.iter().map(|seat| (&seat.device, &seat.name));
             let listed = seated.chain(view.absent.iter().map(|gone| (&gone.device, &gone.name)));
             self.revoked.extend(listed.filter_map(|(device, name)| {
-                peer.out(device)?;
+                peer.out(device).filter(|why| *why != Out::Lapsed)?;
                 Some((peer.plan().callsign_of(device)?.clone(), name.clone()))
             }));
         }
@@ -77,7 +77,9 @@ impl Rings {
             typed.split(' ').all(|word| title.split(' ').any(|own| own == word))
         };
         let subjects = peer.plan().deeds().filter_map(|deed| deed.act.subject());
-        let out = subjects.filter(|it| peer.out(&it.device).is_some()).map(|it| &it.callsign);
+        let out = subjects
+            .filter(|it| peer.out(&it.device).is_some_and(|why| why != Out::Lapsed))
+            .map(|it| &it.callsign);
         let mut callsigns = peer.notices().iter().map(|notice| &notice.callsign).chain(out);
         let exact = callsigns.find(|callsign| Name::plain(callsign.as_str()) == typed);
         exact.or_else(|| self.revoked.iter().find(fits).map(|(callsign, _)| callsign))

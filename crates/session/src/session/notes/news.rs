@@ -247,9 +247,9 @@ impl Session {
             Some(people) => people.name(device, said),
             None => super::People::default().name(device, said),
         };
-        match self.out_authors.contains(device) {
-            true => Somebody { subject: format!("revoked {}", who.name), ..who },
-            false => who,
+        match self.out_authors.get(device) {
+            Some(mark) => Somebody { subject: mark.subject(&who.name), ..who },
+            None => who,
         }
     }
 }

@@ -8,6 +8,7 @@ use muster_node::{CallStatus, Context, DeviceId, Name, Time, View};
 
 use crate::names::{label_among, tag};
 use crate::report::Somebody;
+use crate::session::out::OutMark;
 
 /// The most who are remembered, of whom the longest unheard go.
 const MAX_KNOWN: usize = 1_024;
@@ -22,7 +23,7 @@ pub struct People {
     /// When this run first had a view.
     since: Option<Time>,
     is_enrolled: bool,
-    revoked: Vec<DeviceId>,
+    out: BTreeMap<DeviceId, OutMark>,
     /// The members who wait to be let in.
     doubted: Vec<DeviceId>,
     known: BTreeMap<DeviceId, Person>,
@@ -110,7 +111,7 @@ impl People {
                 person.lost_at = Some(cx.now);
             }
         }
-        self.revoked = self.known.keys().filter(|it| cx.peer.out(it).is_some()).copied().collect();
+        self.out = self.known.keys().filter_map(|it| Some((*it, OutMark::of(cx, it)?))).collect();
         while self.known.len() > MAX_KNOWN {
             let oldest = self.known.iter().min_by_key(|(_, it)| (it.is_in_touch, it.lost_at));
             oldest.map(|(device, _)| *device).and_then(|device| self.known.remove(&device));
@@ -136,7 +137,7 @@ impl People {
 
     /// The verified callsign.
     pub fn callsign(&self, device: &DeviceId) -> Option<&Name> {
-        self.known.get(device)?.callsign.as_ref().filter(|_| !self.revoked.contains(device))
+        self.known.get(device)?.callsign.as_ref().filter(|_| !self.out.contains_key(device))
     }
 
     /// Names a device that has `said` what it is called, if no view has.
@@ -146,8 +147,7 @@ impl People {
         let seats = self.view.iter().flat_map(|view| &view.seats);
         let others = seats.filter(|seat| seat.device != *device).map(|seat| &seat.name);
         let name = own.map_or(tag("", device), |own| label_among(others.chain([own]), own, device));
-        match self.known.contains_key(device) || self.revoked.contains(device) || !self.is_enrolled
-        {
+        match self.known.contains_key(device) || !self.is_enrolled {
             true => self.somebody(device, name),
             // It has had no chance to show its card.
             false => {
@@ -161,7 +161,7 @@ impl People {
     pub fn somebody(&self, device: &DeviceId, name: String) -> Somebody {
         let subject = match self.callsign(device) {
             Some(callsign) => format!("{name} ({callsign})"),
-            _ if self.revoked.contains(device) => format!("revoked {name}"),
+            _ if let Some(mark) = self.out.get(device) => mark.subject(&name),
             _ if self.doubted.contains(device) => format!("doubted {name}"),
             _ if !self.is_enrolled => name.clone(),
             _ if self.known.get(device).is_some_and(|it| it.is_guest) => format!("guest {name}"),
