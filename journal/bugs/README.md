@@ -480,6 +480,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A crowd that opened a channel was told that it was cut off](giving-way-taken-for-frozen.md) | fixed |
 | [A channel's guest who had regrouped stayed alone for good](guests-alone.md) | fixed |
 | [A kept division split as its new cards were handed out](kept-division-split.md) | fixed |
+| [A walk-in whose card had ended could not sign in again](lapsed-walk-in-cannot-sign-in.md) | fixed |
 | [Whoever hung up a rung call could go on leaving it long after](leaver-outlives-a-rung-call.md) | fixed |
 | [Missed rings were dropped](missed-rings-were-dropped.md) | fixed |
 | [A new card did not take its holder off a channel](new-card-old-channel.md) | fixed |
