@@ -32,7 +32,8 @@ An answer from another call counts for a team only once that team's own call has
 - A card with rights grows by 13 letters for each person on each channel: about 80 kB at 6,000.
 - Such a card changes when anybody is swapped for another, and not only when a number does. After a lost tablet is replaced, no count of its team is complete until the sender has its new card.
 - A card of 0.8.0 has no list. It gives orders, shows silent teams, and says why it is never complete.
-- A carrier on a card with no channel is somebody on no channel. An order to everybody waits for it, unless it is a recorder or a gateway.
+- An order to everybody waits for every card with no channel. At first that took in the carrier in the cloud, so no such order could be complete.
+  A device that carries, on a card with no channel and no right, now answers as a recorder does. A plain introducer cannot be told from a person, and is waited for.
 
 ## Left
 

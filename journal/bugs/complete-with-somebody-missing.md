@@ -16,6 +16,6 @@ Area: messages. Status: fixed.
 
 **Fix.** [Who belongs is a set of devices.](../counting-by-name.md) Whoever is in no such call hands in their own answer, a recorder always says that it is one, and the sender counts again whenever anybody is out.
 
-**Test.** The four in `tests/commands/orders/counting.rs`, and `they_open_as_they_were_and_their_ends_hold` for an old card.
+**Test.** Those in `tests/commands/orders/counting.rs`, and `they_open_as_they_were_and_their_ends_hold` for an old card.
 
 **Cost.** Cards with rights are longer, and must be made again.

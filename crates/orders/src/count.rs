@@ -112,9 +112,11 @@ impl Count {
         if to.is_empty() {
             // Their cards may be newer than the sender's.
             let posted = listed(&teams);
-            let is_person = |who: &&Who| best.get(who).is_some_and(|it| it.1 != Answer::Unattended);
-            let rest = outside.difference(&posted).filter(is_person).chain(&roll.unposted);
-            let rest = BTreeSet::from_iter(rest.copied().filter(|it| *it != sender));
+            let unlisted = outside.difference(&posted).filter(|it| !revoked.contains(it));
+            let is_owing = |who: &&Who| {
+                **who != sender && best.get(who).is_none_or(|it| it.1 != Answer::Unattended)
+            };
+            let rest = BTreeSet::from_iter(unlisted.chain(&roll.unposted).filter(is_owing).copied());
             teams.extend((!rest.is_empty()).then(|| team(None, &rest, &nobody)));
         }
         teams.sort_by_key(|it| it.state);

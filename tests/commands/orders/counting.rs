@@ -89,3 +89,14 @@ fn whoever_a_deputy_has_taken_off_is_not_waited_for_and_is_counted_where_they_be
     ann.ask(&["acknowledge"]);
     count(&dee, |it| it["complete"] == true && it["acknowledged"] == 2);
 }
+
+#[test]
+fn a_carrier_with_no_channel_is_not_waited_for() {
+    let office = Office::new(&format!("{HEAD}Hub,H1,,\n"));
+    let [dee, ann, hub] = ["D1", "A1", "H1"].map(|it| office.member(it));
+    let (_hub, address) = hub.up(&["--carry"]);
+    let [_post, mut anns] = [&dee, &ann].map(|it| it.up(&["--via", &address]).0);
+    dee.ask(&["order", "Go"]);
+    acknowledge(&ann, &mut anns);
+    assert_eq!(states(&count(&dee, |it| it["complete"] == true)), json!([["MED", "complete", 0]]));
+}

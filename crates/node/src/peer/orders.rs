@@ -126,8 +126,16 @@ impl Peer {
             clients,
             posted: posted.collect(),
             name: self.who.name.clone(),
-            is_person: self.who.kind.is_person(),
+            is_person: self.who.kind.is_person() && !self.only_carries(),
         }
+    }
+
+    /// Whether it is a carrier whose card gives it nothing else to do, so that nobody sits at it.
+    fn only_carries(&self) -> bool {
+        let is_bare = |it: &Card| {
+            it.credential().channels.is_empty() && it.channels().is_empty() && it.rights().is_empty()
+        };
+        self.introducing.as_ref().is_some_and(|it| it.is_carrier()) && self.card().is_some_and(is_bare)
     }
 
     fn team(&self, now: Time, call: &Branch) -> Team<Contact> {

@@ -9,6 +9,10 @@ use super::parcel::Parcel;
 use crate::peer::extras::{Contact, Extra, Way};
 
 impl Introducing {
+    pub(in crate::peer) fn is_carrier(&self) -> bool {
+        self.directory.carries
+    }
+
     pub(in crate::peer) fn contacts(
         &self,
         now: Time,
