@@ -72,7 +72,7 @@ def orders_in_turmoil(scene: Scene) -> None:
             check_counts(scene, people, orders)
             time.sleep(scene.random.uniform(0, 2))
         network.heal()
-        settle(scene, people, orders)
+        settle(scene, people, base, orders)
 
 
 def give_or_end(scene: Scene, people: list[Peer], orders: dict[str, Order], words: str) -> None:
@@ -137,6 +137,7 @@ def check_counts(scene: Scene, people: list[Peer], orders: dict[str, Order]) -> 
             is_true = named <= true and count["acknowledged"] <= len(true)
             scene.claim(TOPIC, "only an answer is counted", is_true, (words, true, count))
             owing = {peer.name for peer in people if order.is_for(peer)} - true
+            owing |= set() if order.to else {"base"} - true
             is_true = not (count["complete"] and owing)
             scene.claim(TOPIC, "complete means everybody", is_true, (words, owing, count))
 
@@ -160,10 +161,13 @@ def spread(scene: Scene, people: list[Peer], orders: dict[str, Order]) -> None:
     scene.claim(TOPIC, "each has just the orders that stand for it", is_right, amiss())
 
 
-def settle(scene: Scene, people: list[Peer], orders: dict[str, Order]) -> None:
+def settle(scene: Scene, people: list[Peer], base: Peer, orders: dict[str, Order]) -> None:
     spread(scene, people, orders)
+    for_all = {words for words, it in orders.items() if not it.is_ended and not it.to}
+    has_all = wait(lambda: for_all <= set(held(base)), SETTLES_S, POLL_S)
+    scene.claim(TOPIC, "somebody on no channel has the orders to everybody", has_all, for_all)
     # One command answers one order, and no more can wait than were given.
-    for peer in people:
+    for peer in [*people, base]:
         for _ in orders:
             if all(order["acknowledged"] for order in held(peer).values()):
                 break
