@@ -116,7 +116,8 @@ impl Count {
             let is_owing = |who: &&Who| {
                 **who != sender && best.get(who).is_none_or(|it| it.1 != Answer::Unattended)
             };
-            let rest = BTreeSet::from_iter(unlisted.chain(&roll.unposted).filter(is_owing).copied());
+            let rest =
+                BTreeSet::from_iter(unlisted.chain(&roll.unposted).filter(is_owing).copied());
             teams.extend((!rest.is_empty()).then(|| team(None, &rest, &nobody)));
         }
         teams.sort_by_key(|it| it.state);

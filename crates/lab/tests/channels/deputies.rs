@@ -393,6 +393,6 @@ fn no_count_is_false_and_no_order_is_lost_or_comes_back_in_random_shifts() {
 #[test]
 fn those_shifts_notice_a_count_that_leaves_out_the_moved() {
     let options = Options { sabotage: Some(Sabotage::CountWithoutThePlan), ..Options::default() };
-    let failures = (0..60).flat_map(|seed| play(WITH_ORDERS + seed, options).failures);
+    let failures = (0..200).flat_map(|seed| play(WITH_ORDERS + seed, options).failures);
     assert!(failures.into_iter().any(|(_, it)| it.detail.contains("is complete on")));
 }

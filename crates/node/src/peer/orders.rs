@@ -133,9 +133,12 @@ impl Peer {
     /// Whether it is a carrier whose card gives it nothing else to do, so that nobody sits at it.
     fn only_carries(&self) -> bool {
         let is_bare = |it: &Card| {
-            it.credential().channels.is_empty() && it.channels().is_empty() && it.rights().is_empty()
+            it.credential().channels.is_empty()
+                && it.channels().is_empty()
+                && it.rights().is_empty()
         };
-        self.introducing.as_ref().is_some_and(|it| it.is_carrier()) && self.card().is_some_and(is_bare)
+        self.introducing.as_ref().is_some_and(|it| it.is_carrier())
+            && self.card().is_some_and(is_bare)
     }
 
     fn team(&self, now: Time, call: &Branch) -> Team<Contact> {
