@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use muster_node::{Card, Home, Notices};
+use muster_node::{Card, Digest, Home, Notices};
 use serde_json::{Value, json};
 
 use super::Office;
@@ -35,6 +35,14 @@ fn card(office: &Office, callsign: &str) -> Card {
     fs::read_to_string(office.card(callsign)).unwrap().parse().unwrap()
 }
 
+/// What the card in the folder has for DIV C, under the deputy's plan.
+fn division_s_secret(office: &Office, callsign: &str, deputy: &Device) -> Digest {
+    let card = card(office, callsign);
+    let plan = Home::peek_plan(&deputy.home, card.organisation()).unwrap();
+    let card = card.under(plan.read(&Notices::default()));
+    card.channel_secret(&"DIV C".parse().unwrap()).unwrap().derive("test", &())
+}
+
 #[test]
 fn cards_get_just_the_channels_that_the_deputy_named() {
     for declared in [&["--clear"][..], &["COMMAND", "SAR", "MED"]] {
@@ -57,9 +65,7 @@ fn a_kept_division_has_one_secret_on_old_cards_and_new_and_after_a_restore() {
         &office,
         &[&["assign", "DIV C", "B1", "C1"], &["close-period", "--keep", "DIV C"]],
     );
-    let (old, division) = (card(&office, "C1"), "DIV C".parse().unwrap());
-    let plan = Home::peek_plan(&dee.home, old.organisation()).unwrap();
-    let secret = old.under(plan.read(&Notices::default())).channel_secret(&division).cloned();
+    let secret = division_s_secret(&office, "C1", &dee);
 
     let next = take(&office, ROSTER).1;
     office.device.ask(&["org", "backup", &office.path("key")]);
@@ -67,7 +73,7 @@ fn a_kept_division_has_one_secret_on_old_cards_and_new_and_after_a_restore() {
     spare.device.ask(&["org", "restore", &office.path("key")]);
     for office in [office, spare] {
         office.enrol(&next);
-        assert!(card(&office, "B1").channel_secret(&division) == Some(secret.as_ref().unwrap()));
+        assert_eq!(division_s_secret(&office, "B1", &dee), secret);
     }
 }
 
@@ -118,4 +124,28 @@ fn a_callsign_is_not_listed_as_revoked_once_it_may_mean_a_replacement() {
     assert_eq!(dee.ask(&["plan"])["revoked"], json!(["C1"]));
     dee.ask(&["notice", &office.revoke("C1")]);
     assert_eq!(dee.ask(&["plan"])["revoked"], json!([]));
+}
+
+#[test]
+fn a_division_that_is_typed_into_the_roster_keeps_its_secret() {
+    let office = Office::new(ROSTER);
+    let dee = in_the_field(&office, &[&["assign", "DIV C", "B1", "C1"]]);
+    office.enrol(ROSTER.replace("B1,MED", "B1,MED; DIV C"));
+    let [new, old] = ["B1", "C1"].map(|it| division_s_secret(&office, it, &dee));
+    muster_known::issue("A deputy's channel can split", "two secrets", || {
+        assert_eq!(new, old, "two secrets");
+    });
+}
+
+#[test]
+fn a_deputy_can_revoke_a_replacement() {
+    let office = Office::new(ROSTER);
+    let dee = office.member("D1");
+    dee.ask(&["notice", &office.revoke("C1")]);
+    office.enrol(ROSTER);
+    let _up = dee.up(&[]);
+    let status = dee.run(&["revoke", "C1"]).exit();
+    muster_known::issue("Deputies cannot name a replacement card", "it is refused", || {
+        assert_eq!(status, 0, "it is refused");
+    });
 }
