@@ -182,11 +182,12 @@ impl Register {
         other.rights.iter().for_each(|(device, rights)| self.record_rights(*device, *rights));
     }
 
-    /// The same for a backup that this is about to replace. The channels that are declared here stand, if any ever were.
+    /// The same for a backup that this is about to replace. Its declared channels never take the place of any that
+    /// were declared here.
     pub fn supersede(&mut self, backup: &Self) {
         let own = self.plan.clone();
         self.merge(backup);
-        if own.edition > 0 && own.channels != self.plan.channels {
+        if (1..backup.plan.edition).contains(&own.edition) && own.channels != self.plan.channels {
             self.declare(own.channels);
         }
     }
