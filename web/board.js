@@ -41,9 +41,9 @@ export function wireBoard(send) {
 
   function draw() {
     const words = search.value.toLowerCase().split(/\s+/);
-    const teams = board.teams.filter(({ id, headline, detail }) => {
+    const teams = board.teams.filter(({ id, headline, detail, alerts }) => {
       const text = `${id} ${headline} ${detail}`.toLowerCase();
-      return words.every((word) => text.includes(word));
+      return alerts.length > 0 || words.every((word) => text.includes(word));
     });
     const hidden = board.teams.length - teams.length;
     write(find(dialog, ".totals"), board.totals + (hidden ? ` The search hides ${hidden}.` : ""));

@@ -35,13 +35,17 @@ test("a watcher sees 1,500 teams with the troubled first, searches them, and joi
   await sees(post, "Teams: 1500 not heard from, 1 well.");
   await sees(member, "Watched by Ana (A-1)");
   await sees(member, "2 in the call.");
+  await confirm(post, "Back");
   cy.ask("alert", "--text", "Roof is down");
+  await sees(post, "ALERT on the board: MED.");
+  await button(post, "Board").tap();
   const teams = post.locator("#board li");
   await teams.first().getByText("Roof is down").waitFor();
   assert.equal(await teams.count(), 1501);
   await teams.last().scrollIntoViewIfNeeded();
   await post.getByLabel("Find a team").fill("crew-149");
-  await eventually("it is searched", async () => (await teams.count()) === 11);
+  await eventually("it is searched", async () => (await teams.count()) === 12);
+  await teams.first().getByText("Roof is down").waitFor();
   await post.getByLabel("Find a team").fill("roof");
   await shoot(post, "board");
   await isUsable(post);

@@ -56,6 +56,7 @@ impl Scene {
         };
         let calls: Vec<_> = glance.calls.iter().map(call).collect();
         let desk = Desk::new(glance, &calls, group, button.is_live());
+        faults.splice(..0, wording::board::alarmed(&glance.alarmed_teams));
         let unwritable = glance.calls.iter().any(|(_, call)| !call.writable);
         faults.extend(unwritable.then(|| wording::UNWRITABLE.to_owned()));
         let mut tiles = desk.iter().flat_map(|desk| &desk.channels);

@@ -5,7 +5,7 @@ mod bulletin;
 mod posting;
 mod summary;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -141,6 +141,15 @@ impl Session {
         Ok(())
     }
 
+    /// The teams with an alert that only this device's board shows, newest first.
+    pub(super) fn alarmed_teams(&self, cx: &Context) -> Vec<String> {
+        let standing = self.watching.alerts.standing().rev();
+        let is_watching = cx.peer.orders().own_watch().is_some();
+        let unseen = standing.filter(|it| is_watching && cx.peer.board().get(it.1.id).is_none());
+        let mut teams = BTreeSet::new();
+        unseen.filter(|it| teams.insert(&it.0)).map(|it| it.0.to_string()).collect()
+    }
+
     /// The names of those who watch this device's teams.
     pub(super) fn watchers(&self, cx: &Context) -> Vec<String> {
         let others = cx.peer.watches().filter(|it| it.sender() != self.device);
@@ -160,12 +169,13 @@ impl Session {
         if !new.is_empty() {
             self.watching.posters.retain(|key, _| watch.posts.sealed(*key).is_some());
         }
+        let mut fresh = Vec::new();
         for (key, sealed) in new {
             let opened = cx.peer.open_summary(id, key, &sealed).and_then(|it| {
                 let (poster, channel, pulse_key) = (it.poster, it.channel, it.pulse_key);
                 let bulletin = Bulletin::read(&it.bytes)?;
                 if cx.peer.out(&poster).is_none() {
-                    self.watching.alerts.take(&channel, &bulletin);
+                    fresh.extend(self.watching.alerts.take(&channel, &bulletin));
                 }
                 Some(Arc::new(Opened { poster, channel, pulse_key, summary: bulletin.summary }))
             });
@@ -173,6 +183,10 @@ impl Session {
             (poster.sealed, poster.opened) = (sealed, opened);
         }
         self.watching.alerts.save(cx, &*self.host);
+        // One that has come by a call has its own siren, and a radio is to air no other team's.
+        if fresh.iter().any(|id| cx.peer.board().get(*id).is_none()) && !self.is_gateway() {
+            self.sound_siren(cx.now);
+        }
         for (key, post) in cx.peer.orders().own_watch().into_iter().flat_map(|it| it.posts.iter()) {
             if let Some(Poster { opened: Some(opened), pulses, proved, .. }) =
                 self.watching.posters.get_mut(&key)

@@ -32,6 +32,8 @@ pub struct Glance {
     /// The same for the board, and who sees this device's teams on theirs.
     pub may_watch: bool,
     pub watched_by: Vec<String>,
+    /// The teams with an alert that only the board shows, newest first.
+    pub alarmed_teams: Vec<String>,
     /// None without a card.
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
@@ -97,6 +99,7 @@ impl Session {
             may_order: cx.peer.card().is_some_and(|card| card.may(Right::Orders)),
             may_watch: cx.peer.card().is_some_and(|card| card.may(Right::Watch)),
             watched_by: self.watchers(cx),
+            alarmed_teams: self.alarmed_teams(cx),
             channels: self.channels(cx),
             revoked: self.is_revoked(cx),
             lapsed: self.own_out(cx) == Some(Out::Lapsed),

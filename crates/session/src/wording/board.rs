@@ -78,3 +78,10 @@ pub fn watched(by: &[String]) -> Option<String> {
         format!("Watched by {}: who is here, and alerts. No talk or texts.", super::list(by))
     })
 }
+
+/// What a watcher is told while the board may be out of sight.
+pub fn alarmed(teams: &[String]) -> Option<String> {
+    let (first, rest) = teams.split_first()?;
+    let more = if rest.is_empty() { String::new() } else { format!(", and {} more", rest.len()) };
+    Some(format!("ALERT on the board: {first}{more}."))
+}

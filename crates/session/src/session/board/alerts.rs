@@ -38,17 +38,18 @@ impl KeptAlerts {
         Self { facts, ..Self::default() }
     }
 
-    pub fn standing(&self) -> impl Iterator<Item = &(Channel, PostedAlert)> {
+    pub fn standing(&self) -> impl DoubleEndedIterator<Item = &(Channel, PostedAlert)> {
         self.facts.standing.iter()
     }
 
-    /// Takes what a poster says of `channel`.
-    pub fn take(&mut self, channel: &Channel, bulletin: &Bulletin) {
+    /// Takes what a poster says of `channel`, and gives the alerts that are new.
+    pub fn take(&mut self, channel: &Channel, bulletin: &Bulletin) -> Vec<NoteId> {
         self.remove(|_, alert| bulletin.ended.contains(&alert.id));
         if self.unseen.len() > MAX_OVER[1] {
             self.unseen.clear();
         }
         self.unseen.extend(&bulletin.ended);
+        let known = self.facts.standing.len();
         for alert in &bulletin.alerts {
             let is_known = self.unseen.contains(&alert.id)
                 || self.facts.over.contains(&alert.id)
@@ -58,6 +59,7 @@ impl KeptAlerts {
                 self.is_changed = true;
             }
         }
+        self.standing().skip(known).map(|it| it.1.id).collect()
     }
 
     /// Takes those that pass the `test` off the board for good, and gives how many they were.
