@@ -32,6 +32,8 @@ Two exchanges on a simulated link of 300 to 320 ms each way, with 1% loss and 1,
 | 1 Mbit/s | 93, 84, 91 | 0.9, 0.4, 1.1 | 5.0, 4.8, 4.6 | 1 |
 | 32 kbit/s | never | 2.1, 2.4, 2.9 | | 164, 234, 229 |
 
+Each part by itself, at 1 Mbit/s and on the first seed: with no enclosures the board never fills, and the slowest alert takes 1.3 s. With no urgency it fills as above, and the slowest alert takes 65 s. At 32 kbit/s with no urgency, the first had not come after 145 s.
+
 With real processes, 800 teams of two and 600 ms, on a busy machine, the board filled, and three alerts of three showed.
 
 ## The cost, and what is left

@@ -10,6 +10,6 @@ Area: screens. Status: partly fixed.
 
 **Fix.** Now that [the watcher keeps alerts](../alerts-on-the-board.md), each that has come by no call of its own sounds the siren once, and is the first notice on the page and the terminal for as long as it stands. A search hides no red row.
 
-**Test.** `web/tests/board.test.js`, for the notice and the search. No test hears the siren.
+**Test.** `web/tests/board.test.js`, for the notice and the search. The siren was heard on the page in one trial, and no test keeps that.
 
 **Not done.** A ring or a restart still closes the board.
