@@ -522,6 +522,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [An alert on the board made no sound, and a search hid it](board-alert-was-out-of-sight.md) | partly fixed |
 | [A box cut a list of channels, and made a new one of the stump](a-box-cut-a-list-of-channels.md) | fixed |
 | [Regroup moved the talk button to another channel](acted-before-the-events.md) | fixed |
 | [A key answered a question that the terminal had not shown](answer-to-an-undrawn-question.md) | fixed |
