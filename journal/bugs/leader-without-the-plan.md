@@ -1,6 +1,6 @@
 # A leader without the plan blocked tickets and merges
 
-Area: organisation. Status: partly fixed.
+Area: organisation. Status: fixed.
 
 **Found by** [the search with deputies](../deputies.md#what-went-wrong). Seeds 4211 and 4269 are the same fault as 2369: in each, the leader is one that ignores deeds.
 
@@ -16,6 +16,8 @@ Those who have a seat only for a merge count too.
 
 **The wrong guess** was that a verdict may last. A voter promises only if it wants another leader too, so a minority cannot depose one.
 
-**What stays.** If most of the seats lack the plan, their leader stays, and card holders can give no ticket until it hangs up. The canceller could draw the next ticket itself, but that is a new kind of step.
+**In a call of mostly guests** that leader stayed, and card holders could give no ticket until it hung up. Guests are now told whom the plan excludes, and each tip bears the id under which a ticket is said to be kept from that device.
+So a guest draws a ticket that card holders accept, and the rule that made guests unfit to lead is gone. `a_guest_who_leads_a_call_of_mostly_guests_draws_a_ticket_that_card_holders_accept` failed on each seed without that. A tip is 32 bytes longer.
+A majority whose code is altered to ignore the plan can still keep such a leader.
 
 **Tests.** `a_ticket_can_be_given_though_the_leader_ignores_a_revocation` has lost its mark, and `a_minority_that_cannot_depose_such_a_leader_goes_on_cancelling_and_is_served` guards the second try.

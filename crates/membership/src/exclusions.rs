@@ -57,13 +57,9 @@ impl Exclusions {
         (self.plan, self.found) = (plan.clone(), RefCell::default());
     }
 
-    pub fn has_deeds(&self) -> bool {
-        !self.plan.is_empty()
-    }
-
     /// Whether the plan has anything to say.
     pub fn are_possible(&self, notices: &Notices) -> bool {
-        self.has_deeds() || notices.summary().count > 0
+        !self.plan.is_empty() || notices.summary().count > 0
     }
 
     /// Whether `device` is excluded. A member is judged by its line too.
@@ -117,12 +113,13 @@ impl Exclusions {
     /// What a guest is to be told of `view`.
     pub fn tips_for(&self, it: Setting, view: &View) -> Vec<Tip> {
         let seated = view.seats.iter().map(|seat| (seat.device, Some(seat.since)));
-        let dropped =
-            view.absent.iter().filter(|gone| gone.dropped).map(|gone| (gone.device, None));
-        let excluded = seated.chain(dropped).filter(|(device, _)| self.has(it, device));
+        let gone = view.absent.iter().map(|gone| (gone.device, None));
         // Guests are warned of a notice with the notice itself.
         let out = |device| self.out(it, &device).filter(|why| *why != Out::Noticed);
-        excluded.map(|(device, since)| Tip { device, since, out: out(device) }).collect()
+        let tip = |(device, since)| {
+            Some(Tip { device, since, alias: self.of_listed(it, &device)?, out: out(device) })
+        };
+        seated.chain(gone).filter_map(tip).collect()
     }
 
     /// `device` has shown its card.

@@ -63,7 +63,7 @@ fn a_revoked_device_that_stays_is_not_heard_from_is_dropped_and_its_tickets_are_
 }
 
 #[test]
-fn a_guest_gives_up_the_lead_when_somebody_is_excluded_so_that_tickets_can_be_given_again() {
+fn tickets_can_be_given_again_after_an_exclusion_though_a_guest_leads() {
     for_seeds(0..4, |seed| {
         let mut site = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
         site.issue_cards("0-4", &[MED]).commission("1", &[]);
@@ -105,6 +105,29 @@ fn guests_keep_their_sound_from_the_excluded_and_help_to_drop_it() {
         assert!((2..5).all(|guest| site.gap(1, guest) >= 900));
         site.becomes_call_of("0,2-4", 2 * SOON).advance(SOON);
         assert!(site.is_call_of("0,2-4") && site.are_apart("0,2-4", "1"));
+    });
+}
+
+#[test]
+fn a_guest_who_leads_a_call_of_mostly_guests_draws_a_ticket_that_card_holders_accept() {
+    for_seeds(0..4, |seed| {
+        let mut site = Incident::by_hand_with(7, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        site.issue_cards("0-2", &[MED]).commission("1", &[]).show_lan("0-2", 0);
+        crate::open(&mut site, 0);
+        let ticket = site.invite(0);
+        site.join("3-6", &ticket).becomes_call_of("0,3-6", SOON);
+        site.go_up("1,2").becomes_call_of("0-6", SOON).advance(2_000);
+        site.command(0, muster_node::Peer::leave).unwrap();
+        site.becomes_call_of("1-6", SOON);
+        let leader = site.status(1).unwrap().view.unwrap().leader;
+        assert!((3..7).any(|guest| site.device(guest) == leader));
+        match seed % 2 {
+            0 => _ = site.edit(1, PlanEdit::Revoke("K2".into())),
+            _ => _ = site.assign(1, "2", &[], &[MED]),
+        }
+        let view = site.becomes_call_of("1,3-6", SOON).advance(SOON).view_number(1);
+        assert_eq!(site.advance(30_000).view_number(1), view, "tickets are cancelled in vain");
+        assert_ne!(site.invite(1).to_string(), ticket.to_string());
     });
 }
 

@@ -21,10 +21,12 @@ const REPEAT: Duration = ms(500);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tip {
     pub device: DeviceId,
-    /// The view that has seated it, unless it has been dropped.
+    /// The view that has seated it, unless it has no seat.
     pub since: Option<ViewNumber>,
     /// None if it is only off this channel.
     pub out: Option<Out>,
+    /// What stands for it where a ticket is said to be kept from it.
+    pub alias: DeviceId,
 }
 
 /// All of one teller's tips. Each list replaces those with lower numbers.
@@ -100,9 +102,22 @@ impl Tips {
     pub fn about(&self, view: &View, device: &DeviceId) -> Option<&Tip> {
         self.0.iter().find_map(|(teller, (_, list))| {
             let tip = list.tips.iter().find(|it| it.device == *device)?;
-            let is_that_seat = view.seat(device).is_none_or(|seat| Some(seat.since) == tip.since);
+            let is_that_seat = match view.seat(device) {
+                Some(seat) => Some(seat.since) == tip.since,
+                None => view.dropped(device) || tip.out.is_some(),
+            };
             (is_that_seat || tip.out.is_some() && view.seat(teller).is_some()).then_some(tip)
         })
+    }
+
+    /// What each teller calls `device`. They may know of different causes.
+    pub fn aliases(&self, device: DeviceId) -> impl Iterator<Item = DeviceId> {
+        let tips = self.0.values().flat_map(|(_, list)| &list.tips);
+        tips.filter(move |it| it.device == device).map(|it| it.alias)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.values().all(|(_, list)| list.tips.is_empty())
     }
 
     /// Whether `device` is to be refused a seat. Only card holders can judge a `pass` that it has not had before.

@@ -153,15 +153,14 @@ impl Membership {
     }
 
     /// Those who are being expelled, the revoked and the excluded: a leader draws the next ticket's secret.
-    /// And those who would not know to keep it from the excluded.
+    /// And one who will not keep it from the excluded.
     pub(super) fn unfit_to_lead(&self, view: &View) -> Vec<DeviceId> {
         let revoked = view
             .seats
             .iter()
             .map(|seat| seat.device)
             .filter(|it| self.has_no_say(it) || self.excludes(it));
-        let guests = self.guests_beside_the_excluded(view);
-        let uninformed = guests.into_iter().chain(self.enrolment.vain_draws.unfit_leader());
+        let uninformed = self.enrolment.vain_draws.unfit_leader();
         self.being_expelled(view).into_iter().chain(revoked).chain(uninformed).collect()
     }
 

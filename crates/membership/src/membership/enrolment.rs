@@ -176,17 +176,6 @@ impl Membership {
             || self.tip_about(device).is_some()
     }
 
-    /// The guests of a channel's call, if the plan keeps out anybody whom `view` remembers. They cannot know that.
-    pub(super) fn guests_beside_the_excluded(&self, view: &View) -> Vec<DeviceId> {
-        let applies = self.enrolment.exclusions.has_deeds() && self.post.is_some();
-        let Some(setting) = self.plan_setting().filter(|_| applies) else { return Vec::new() };
-        let seated = view.seats.iter().map(|it| it.device);
-        let guests = Vec::from_iter(seated.clone().filter(|it| !self.has_card(it)));
-        let mut listed = seated.chain(view.absent.iter().map(|it| it.device));
-        let is_excluded = |it| self.enrolment.exclusions.of_listed(setting, &it).is_some();
-        if !guests.is_empty() && listed.any(is_excluded) { guests } else { Vec::new() }
-    }
-
     /// Whether it would still do so, if `device` were given a seat for this `pass`.
     pub(super) fn plan_refuses(&self, device: &DeviceId, pass: Option<&Pass>) -> bool {
         self.plan_setting().is_some_and(|it| self.enrolment.exclusions.refuses(it, device, pass))

@@ -18,7 +18,8 @@ impl Membership {
     /// by a stand-in, so that nothing is held against it once it is moved back.
     fn exposures(&self, view: &View) -> Vec<Withheld> {
         let Enrolment { notices, warnings, exclusions, .. } = &self.enrolment;
-        if !exclusions.are_possible(notices) && warnings.count() == 0 {
+        if !exclusions.are_possible(notices) && warnings.count() == 0 && exclusions.tips.is_empty()
+        {
             return Vec::new();
         }
         let is_revoked =
@@ -26,9 +27,12 @@ impl Membership {
         let gone = view.absent.iter().map(|gone| gone.device);
         let listed = view.seats.iter().map(|seat| seat.device).chain(gone);
         let excluded = |device| exclusions.of_listed(self.plan_setting()?, &device);
-        let listed = listed.filter_map(|it| match is_revoked(&it) {
-            true => Some(it),
-            false => excluded(it).filter(|_| it != self.me.0),
+        // A guest who leads must be able to say that its ticket is kept from them, or card holders cancel each.
+        let is_away = |device: &DeviceId| view.seat(device).is_none() || self.excludes(device);
+        let tipped = |device| exclusions.tips.aliases(device).filter(move |_| is_away(&device));
+        let listed = listed.filter(|it| *it != self.me.0).flat_map(|it| match is_revoked(&it) {
+            true => vec![it],
+            false => excluded(it).into_iter().chain(tipped(it)).collect(),
         });
         let here = listed.flat_map(|device| view.tickets.iter().map(move |open| (*open, device)));
         let before = self.remembered(|it| &it.holders).iter().copied();
