@@ -454,7 +454,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [Guests alone are not found](guests-alone-are-not-found.md) | open |
-| [A leader without the plan blocked tickets and merges](leader-without-the-plan.md) | partly fixed |
 | [A restored office let a revoked device in](office-ignored-its-own-register.md) | partly fixed |
 | [Another organisation's channel passed for the card's own](another-organisations-channel.md) | fixed |
 | [A channel heard what was meant for a caller](answer-heard-by-a-channel.md) | fixed |
@@ -481,6 +480,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A channel's guest who had regrouped stayed alone for good](guests-alone.md) | fixed |
 | [A kept division split as its new cards were handed out](kept-division-split.md) | fixed |
 | [A walk-in whose card had ended could not sign in again](lapsed-walk-in-cannot-sign-in.md) | fixed |
+| [A leader without the plan blocked tickets and merges](leader-without-the-plan.md) | fixed |
 | [Whoever hung up a rung call could go on leaving it long after](leaver-outlives-a-rung-call.md) | fixed |
 | [Missed rings were dropped](missed-rings-were-dropped.md) | fixed |
 | [A new card did not take its holder off a channel](new-card-old-channel.md) | fixed |
