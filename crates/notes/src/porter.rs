@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{BranchId, DeviceId, Digest, Identity, Name, Random, Signature, Time, ms, wire};
+use muster_base::{BranchId, DeviceId, Digest, Identity, Random, Signature, Time, ms, wire};
 use muster_keys::Letterbox;
 use muster_net::{Door, Knock, LinkEvent, Net, Work};
 use serde::{Deserialize, Serialize};
@@ -57,8 +57,8 @@ pub struct Gate<'a> {
     pub random: &'a mut Random,
     /// The device's key.
     pub identity: &'a Identity,
-    /// Its name, if it is a person's.
-    pub person: Option<&'a Name>,
+    /// Whether its acknowledgement counts.
+    pub is_person: bool,
     /// The channel's gate.
     pub gate: BranchId,
     /// What shows that this device belongs on the channel.
@@ -99,8 +99,8 @@ struct Part {
 enum Reply {
     /// So many bytes of a parcel for this key have come.
     Lacks([u8; 32], usize),
-    /// It stands there. A person who has acknowledged it is named.
-    Has { saved: bool, answered_by: Option<Name> },
+    /// It stands there, and a person has acknowledged it or not. Anybody may have asked, so none is named.
+    Has { saved: bool, answered: bool },
     /// It is over, or was not taken. Only a cancel proves the first.
     Done(Option<Fact>),
 }
@@ -215,13 +215,15 @@ impl Porter {
                 let part = Part { from, of: sealed.len(), bytes };
                 self.ask(cx, (door, id), Some(part));
             }
-            Reply::Has { saved, answered_by } if held.note.author == me => {
+            Reply::Has { saved, answered } if held.note.author == me => {
+                let listed = held.roll().get(&reader).map(|it| it.name.clone());
+                let name = listed.or(format!("{reader:.8}").parse().ok()).filter(|_| answered);
                 if saved && !held.got().contains(&reader) {
                     cx.board.mark(cx.now, id, |marks| _ = marks.owed.insert(reader));
                     cx.board.credit(cx.now, id, reader);
                 }
                 errand.due_at = cx.now + RESTS[usize::from(saved)];
-                answered_by.inspect(|name| cx.board.take_answer(cx.now, id, reader, name));
+                name.inspect(|name| cx.board.take_answer(cx.now, id, reader, name));
             }
             Reply::Done(Some(cancel)) => cx.board.learn(cx.now, cx.gate.call_id(), &[cancel]),
             _ => {}
@@ -235,8 +237,7 @@ impl Porter {
         let lacks = (!is_known(cx.board)).then(|| self.take_part(cx, (knock.from, id), part));
         let reply = match cx.board.get(id).filter(|it| it.is_standing_alert()) {
             Some(held) => {
-                let answered_by = cx.person.filter(|_| held.is_answered()).cloned();
-                Reply::Has { saved: held.is_saved(), answered_by }
+                Reply::Has { saved: held.is_saved(), answered: cx.is_person && held.is_answered() }
             }
             None => lacks.flatten().unwrap_or_else(|| Reply::Done(cx.board.cancel_of(id))),
         };

@@ -188,7 +188,7 @@ impl Peer {
                 board: &mut self.board,
                 random: &mut self.random,
                 identity: &self.who.identity,
-                person: (self.who.kind != crate::Kind::Recorder).then_some(&self.who.name),
+                is_person: self.who.kind != crate::Kind::Recorder,
                 gate,
                 pass: wire::encode(pass),
                 admits: &|device, pass| {

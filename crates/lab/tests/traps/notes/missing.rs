@@ -269,9 +269,9 @@ fn no_alert_passes_to_or_from_a_sleeper_who_is_revoked() {
     let (mut site, _) = woken_beside_a_new_call();
     let card = site.operate(2, |peer, _| peer.card().cloned()).unwrap();
     let notices = [site.authority().revoke(card.credential())];
-    site.operate(0, |peer, _| peer.take_notices(notices));
+    (0..2).for_each(|it| site.operate(it, |peer, _| peer.take_notices(notices.clone())));
     let raise = |peer: &mut Peer, now, id| peer.write_note(now, id, (Body::ALERT, 1), None);
-    let ids = [1, 2].map(|it| site.advance(200).command(it, raise).unwrap().id());
+    let ids = [1, 2].map(|it| site.command(it, raise).unwrap().id());
     site.advance(15_000);
     assert_eq!(
         [(0, 0), (2, 0), (0, 1)].map(|(it, at)| stands(&mut site, it, ids[at])),

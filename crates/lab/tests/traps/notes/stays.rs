@@ -34,8 +34,13 @@ fn a_frozen_views_majority_proves_nothing_of_a_hang_up_that_it_could_not_record(
 fn nor_of_one_that_a_regroup_has_recorded() {
     let mut call = Incident::with_members(5);
     call.split(&["0-1", "2-3", "4"]).advance(4_000).make("2", "regroup");
-    call.becomes_call_of("2-3", 5_000).make("3", "leave").advance(5_000).make("0", "text");
-    call.advance(2_000).heal().becomes_call_of("0-2,4", 20_000).advance(8_000).make("3", "join");
+    call.becomes_call_of("2-3", 5_000).make("3", "leave").advance(4_000).make("3", "kill");
+    call.advance(1_000).make("0", "text").advance(2_000).split(&["0-1,4", "2-3"]).advance(5_000);
+    call.heal()
+        .becomes_call_of("0-2,4", 20_000)
+        .advance(8_000)
+        .restart("3", "intact")
+        .make("3", "join");
     is_only_offered(call, 3);
 }
 
