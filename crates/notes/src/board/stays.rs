@@ -83,8 +83,9 @@ impl Board {
             let (listed, gone) = (view.stay_of(&device), view.absentee(&device).map(|it| it.stay));
             let Some(id) = stay else { return listed.or(gone).is_some() };
             let is_home = held.inquiry.written_in == Some(view.branch_id());
-            // One whom the view has forgotten could not be named.
-            has_ended(Stay { device, id }) && listed.or(gone).is_some()
+            // An old disk can bring an ended stay back. And one whom the view has forgotten could not be named.
+            let is_back = listed == stay && held.inquiry.present.contains(&device);
+            has_ended(Stay { device, id }) && !is_back && listed.or(gone).is_some()
                 || match listed {
                     Some(listed) => listed != id && (is_home || is_present(&device)),
                     None => gone.is_some_and(|gone| gone == id || is_home),
