@@ -195,8 +195,15 @@ impl<'a> Post<'a> {
                 }
                 None => it.view.absentee(device).is_some(),
             });
+            // A request from before a hang-up was granted, and that seat is then mended.
+            let is_mended = |it: &Commit| {
+                it.branch_id == branch_id
+                    && it.view.stay_of(device).is_some()
+                    && asks.clone().filter(|at| *at <= it.at).max().is_some_and(|at| at < given)
+            };
+            let leaves = leaves.map(|it| if is_mended(it) { given } else { it.at });
             let asks = asks.clone().filter(|at| *at >= given);
-            let ends = restarts.map(|it| it.0).chain(asks).chain(leaves.map(|it| it.at));
+            let ends = restarts.map(|it| it.0).chain(asks).chain(leaves);
             Some((reader, ends.min()?))
         };
         known.seats.iter().filter_map(ends).collect()
