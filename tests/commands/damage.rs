@@ -65,7 +65,7 @@ fn the_person_is_told_of_damage_and_no_door_opens() {
         assert!(refused.next("error")["message"].as_str().unwrap().contains("damaged"));
     }
 
-    for copy in ["calls/notices", "calls/notices.copy"] {
+    for copy in ["calls/notices", "notices.copy"] {
         fs::write(ann.home.join(copy), "").unwrap();
     }
     assert!(ann.start(&["up"]).fails(23, "bad_home").contains("calls/notices is damaged"));
@@ -95,7 +95,7 @@ fn what_the_disk_refuses_is_reported_and_saved_later() {
     let [ann, bob, dan] =
         enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED"), ("Dan", "D1", "MED")]);
     // A folder in a draft's place fails that write, as a full disk would.
-    let obstacles = ["calls/bars.copy.new", "left-channels.new"].map(|name| bob.home.join(name));
+    let obstacles = ["bars.copy.new", "left-channels.new"].map(|name| bob.home.join(name));
     obstacles.iter().for_each(|path| fs::create_dir_all(path).unwrap());
     let (anns, address) = ann.up(&[]);
     ann.ask(&["join", "MED", "--open", "--add"]);

@@ -7,7 +7,7 @@ use super::deputies::{gather, is_with, wait};
 use crate::support::{Device, Process};
 
 const ROSTER: &str = "name,callsign,channels,rights\nDee,D1,MED-1,deputy\nAnn,A1,MED-1,\n\
-                      Bo,B1,MED-1,\nEd,E1,MED-1,deputy\nWes,W1,MED-1,orders watch\n";
+                      Bo,B1,MED-1,\nEd,E1,MED-1,deputy\nWes,W1,MED-1,orders watch\nYan,Y1,,\n";
 const REVOKED: (i32, &str) = (40, "revoked");
 const LAPSED: (i32, &str) = (18, "not_on_card");
 
@@ -148,6 +148,32 @@ fn a_watch_ends_with_a_card_that_lacks_the_right() {
     let _process = wes.up(&["--via", &address(&ann)]);
     wes.run(&["board"]).fails(3, "not_possible");
     wait(|| !is_watched());
+}
+
+#[test]
+fn nobody_is_let_back_by_an_older_folder_of_calls() {
+    let team = Team::new(false);
+    let [(dee, _), (ann, _), _, (ed, _)] = &team.others;
+    let (calls, old) = (ann.home.join("calls"), ann.home.with_file_name("old"));
+    let copy = std::process::Command::new("cp").arg("-a").args([&calls, &old]).status();
+    assert!(old.join("bars").exists(), "{copy:?}");
+    team.deputy(&["revoke", "W1"]);
+    wait(|| !team.is_seated() && ann.ask(&["plan"])["revoked"][0] == "W1");
+    [ann, dee, ed].iter().for_each(|it| wait(|| it.run(&["expel", "Bo"]).exit() == 0));
+    wait(|| ann.words(&["log"]).contains("expelled"));
+    // That returns once all that the device keeps is on its disk.
+    ann.ask(&["notice", &team.office.revoke("Y1")]);
+    let [_, ann, bo, _] = team.others.map(|(device, _)| device);
+    drop(team.wes);
+    std::fs::remove_dir_all(&calls).unwrap();
+    std::fs::rename(old, calls).unwrap();
+
+    let (mut anns, address) = ann.up(&[]);
+    assert!(ann.words(&["notice"]).contains("Y1") && ann.ask(&["plan"])["revoked"][0] == "W1");
+    wait(|| ann.run(&["regroup"]).exit() == 0);
+    anns.until("view", |it| it["members"].as_array().unwrap().len() == 1);
+    std::fs::remove_dir_all(bo.home.join("calls")).unwrap();
+    bo.start(&["join", "MED-1", "--via", &address]).fails(15, "barred");
 }
 
 #[test]
