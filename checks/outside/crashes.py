@@ -93,6 +93,8 @@ def hit(scene: Scene, victim: Peer, fault: str, ticket: str, members: list[Peer]
 def snapshot(member: Peer) -> None:
     member.stop()
     shutil.copytree(member.home / "calls", member.home.with_suffix(".old"))
+    for spare in member.home.glob("*.copy"):
+        shutil.copy(spare, member.home.with_suffix(".old"))
     member.cont()
 
 
@@ -104,6 +106,10 @@ def restart(scene: Scene, victim: Peer, fault: str, ticket: str) -> None:
     elif fault == "old":
         shutil.rmtree(calls)
         shutil.copytree(victim.home.with_suffix(".old"), calls)
+        for spare in list(victim.home.glob("*.copy")):
+            spare.unlink()
+        for spare in list(calls.glob("*.copy")):
+            spare.rename(victim.home / spare.name)
         victim.start("join", disk=fault)
     else:
         for file in calls.glob("*.call"):

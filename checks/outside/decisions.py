@@ -28,6 +28,8 @@ def expulsions(scene: Scene) -> None:
     leader.start("join", asker.ticket(), name="innocent")
     scene.exits("secrecy", "an expelled device is refused with a new ticket", leader, 15)
     shutil.copytree(scene.folder / "copy", leader.home / "calls", dirs_exist_ok=True)
+    for spare in list(leader.home.glob("*.copy")):
+        spare.unlink()
     leader.start("join", disk="old")
     scene.exits("secrecy", "an expelled device is refused with an old disk", leader, 15)
     stranger = scene.peer("stranger").start("join", old_ticket)
