@@ -50,6 +50,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | --- | --- |
 | [A review against hostile former members](review.md) | measured |
 | [A second try to fork a call, or to hear it without a seat](second-review.md) | measured |
+| [Three stated limits of secrecy, looked at again](stated-limits-of-secrecy.md) | open |
 | [Side calls, and the fresh press](side-calls.md) | replaced by [a refusal](bugs/minority-admits.md) |
 | [No input may abort a peer](hostile-input.md) | decided |
 | [Switching keys without pausing audio](key-switch.md) | decided |

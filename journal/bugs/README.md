@@ -155,7 +155,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
-| [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | open |
+| [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
 | [Half of a call fetched the rest past their own bar](half-fetched-the-rest-past-a-bar.md) | partly fixed |
 | [`call --ask` printed a ticket that let anybody in](ask-dropped-after-a-crash.md) | fixed |
 | [Four ways to lift a bar that nobody had decided to lift](bars-lifted-too-easily.md) | fixed |
@@ -736,6 +736,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [The checker took a seconded move for an unasked one](move-seconded-across-splits.md) | fixed |
 | [`no_multicast` filled its radio on its own seed](no-multicast-fills-its-radio.md) | fixed |
 | [The checker said that a note was sent under an older view](note-sent-under-an-older-view.md) | fixed |
+| [The checker took a tie for knowledge of a notice](order-in-the-instant-of-a-notice.md) | fixed |
 | [A test of the gateway failed when `rigctld` reset its connection](rigctld-resets-a-tests-connection.md) | fixed |
 | [Two tests of gateways waited for an event that they had thrown away](test-missed-a-gateway-s-first-event.md) | fixed |
 | [The check from outside raised two false alarms, and one of its rules hid a real one](two-false-alarms-from-outside.md) | fixed |
