@@ -94,7 +94,7 @@ fn leak(
         return None;
     }
     // That call's own vote may admit anybody whose bar has gone with the disks that held it. Those
-    // who had not been in it by then, or in a call that it comes of, could not have told it.
+    // who had no seat in it or in a call that it comes of, between the bar and then, could not have told it.
     let remembers = |who: CastIndex| {
         let bars = known_bars(case, who, cast[who].part.life_at(lane.used.start));
         bars.get(device).is_some_and(|since| *since <= lane.used.start)
@@ -107,6 +107,7 @@ fn leak(
     };
     let admitted_at = chain.get(lane.branch_id, together).map_or(NEVER, |it| it.at);
     let earlier = chain.commits.iter().take_while(|it| it.at <= admitted_at);
+    let earlier = earlier.filter(|it| it.at >= chain.barred[device]);
     let people = earlier.filter(is_of_its_line).flat_map(|it| it.seats.keys().copied());
     if has_signed
         && !BTreeSet::from_iter(people).into_iter().filter(|who| *who != listener).any(remembers)

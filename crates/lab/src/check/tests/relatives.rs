@@ -237,6 +237,26 @@ fn a_bar_whose_holder_comes_only_after_that_newcomer_is_no_fault_of_the_signer()
 }
 
 #[test]
+fn nor_is_one_whose_holder_was_dropped_before_it_was_voted() {
+    let leaks = |seats: &[PeerIndex], dropped: &[PeerIndex]| {
+        let mut story = Story::new(5, 4000);
+        let (old, before) = (story.last(), [seats, &[4]].concat());
+        story.commit(Change { dropped: dropped.into(), ..change(1200, &[0, 2, 3], &before) });
+        story.expel(1400, 4, &[0, 2, 3]);
+        let bar = change(1500, &[0, 2, 3], seats);
+        story.commit(Change { barred: vec![4], untold: vec![2, 3], ..bar });
+        story.install(1580, 1, &story.last(), None);
+        story.deed(1600, split(&[0, 4], &[1, 2, 3]));
+        story.deed(1600, Deed::Restart(0, DiskState::Old));
+        story.install(1700, 0, &old, None);
+        story.press(1800, 0, CALL);
+        leaks_in_a_successor(story, 1, 1, [0, 4])
+    };
+    assert!(leaks(&[0, 1, 2, 3], &[]), "peer 1 could have told the call");
+    assert!(!leaks(&[0, 2, 3], &[1]));
+}
+
+#[test]
 fn a_recovery_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed() {
     let leaks = |step: u8, closed: u32| {
         let mut story = Story::new(4, 4000);
