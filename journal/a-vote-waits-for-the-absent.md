@@ -1,6 +1,6 @@
 # A vote waits for those who drop out of it
 
-Area: membership. Status: decided.
+Area: membership. Status: replaced by [whose answers count](whose-answers-count.md).
 
 **The problem.** In a call of five, a vote to expel showed two yeses and three needed. The two who had not answered went out of reach, were dropped, and the subject was expelled for good 2 s into the outage.
 A tester (a model) showed it with real processes. `needed` counted the seats and the dropped noes, and nobody else.

@@ -35,6 +35,13 @@ A new question now awaits only those whom its own view lists as dropped.
 **Cost.** A vote that needs the absent takes a second question, where it took 30 s. With `--ask`, a newcomer whom the members in reach are too few to admit must join again.
 A question in the 30 s after a drop needs up to one yes more for each two dropped. An answer carries 32 bytes for each who is away, as before, and a record gains one small entry.
 
+Against 53cce0b4, on 300 fresh seeds of up to 12 peers from 5100000000, four failed with each build and none on safety. On the air at p99 went from 3,623 to 3,452 ms, which is within chance.
+
+A ban that waits for a dropped member deals `lab_dropped_follow_a_closing` anew. On its seeds 1 to 200, one failed before and five after, on `time` or `progress`.
+One of those is the pinned seed 6: a relay is found after 540 ms, as on seed 160 before.
+
+**A slip.** A second `expel` was at first answered with the end of the question that it had withdrawn. `a_second_expel_is_answered_with_the_new_question` covers that.
+
 ## The model
 
 `crates/model/src/votes.rs` plays every history of drops, returns, hang-ups, regroups and single moves among three branches, with the product's `Electorate`, for every split of opinion.
@@ -49,5 +56,5 @@ Each of four weakenings breaks it within five acts: forgetting the dropped, move
 
 ## Tests that changed
 
-Eleven of the lab, and two stories on real processes, let a vote carry with half of the list or fewer. Four did so on purpose after 30 s, and now show that it does not, and that a second question does. One demanded three of six in a regroup.
+Sixteen, and two stories on real processes, let a vote carry with half of the list or fewer. Four did so on purpose after 30 s, and now show that it does not, and that a second question does. One demanded three of six in a regroup.
 The rest only set their scene that way, and now have the missing yeses, or wait out the 30 s.

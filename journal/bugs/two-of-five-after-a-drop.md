@@ -10,7 +10,7 @@ Area: membership. Status: fixed.
 
 **Fix.** [A question is also put to whoever was dropped in the 30 s before](../whose-answers-count.md), and to whoever said no to the last one. A restart does not forget the dropped.
 
-**Tests.** The first four of `crates/lab/tests/secrecy/answers/electorates.rs`.
+**Tests.** `a_question_that_is_put_just_after_a_drop_is_put_to_the_dropped_too` and its neighbours, in `crates/lab/tests/secrecy/answers/electorates.rs`.
 
 **Cost.** For 30 s after a drop, a new question needs as many yeses as before it.
 

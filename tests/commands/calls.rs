@@ -227,7 +227,8 @@ fn a_vote_names_those_whom_it_waits_for_and_does_so_after_a_blackout() {
     drop((cy, di));
     let waits = |poll: &serde_json::Value| poll["away"].as_array().unwrap().len() == 2;
     assert_eq!(ann.until("poll", waits)["needed"], 3);
-    assert!(devices[0].words(&["vote"]).contains("3 needed. Out of reach: "));
+    let words = devices[0].words(&["vote"]);
+    assert!(words.contains("3 needed. Out of reach: ") && words.contains("expel again"));
     // Their disks must have the list of three.
     for device in &devices[..3] {
         let members = || device.ask(&["status"])["calls"][0]["members"].as_array().unwrap().len();

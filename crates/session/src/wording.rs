@@ -490,7 +490,13 @@ pub fn tally(poll: &PollReport) -> String {
         true => String::new(),
         false => format!(" Out of reach: {}.", list(&poll.away)),
     };
-    format!("{reason}{yes} yes, {no} no, {needed} needed.{away}{mine}")
+    let is_ours = poll.motion == crate::report::MotionReport::Expel
+        && (poll.mine, poll.unasked, poll.carried) == (Some(true), false, None);
+    let way_out = match is_ours && !poll.away.is_empty() {
+        true => " To go on without them, expel again after 30 s.",
+        false => "",
+    };
+    format!("{reason}{yes} yes, {no} no, {needed} needed.{away}{way_out}{mine}")
 }
 
 /// How a vote has ended. One that nobody opposed has not been lost.

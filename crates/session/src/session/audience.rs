@@ -45,7 +45,8 @@ pub enum Until {
     /// A new ticket, by this time.
     Ticket(Time),
     /// A tally about this device that includes our answer, by this time.
-    Counted(DeviceId, Time),
+    /// One with a lower number than this has just been withdrawn.
+    Counted((DeviceId, u32), Time),
     /// The call has let this device in, by this time.
     LetIn(DeviceId, Time),
     /// The peer is in another call, by this time.
@@ -174,8 +175,10 @@ impl Readers {
                 _ if waiter.call != branch_id.call_id() => return false,
                 (_, Report::Refused { .. }) | (Until::Muted, Report::Held { .. }) => false,
                 (Until::Ended, Report::Unsent { .. }) => false,
-                (Until::Counted(subject, _), Report::Poll(poll))
-                    if poll.mine.is_some() && poll.device == subject.to_string() =>
+                (Until::Counted((subject, first), _), Report::Poll(poll))
+                    if poll.mine.is_some()
+                        && poll.device == subject.to_string()
+                        && poll.number >= first =>
                 {
                     true
                 }

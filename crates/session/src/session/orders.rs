@@ -60,8 +60,8 @@ impl Session {
                 let device = pick_member(cx, status, &name)?;
                 let id = cx.peer.expel(now, branch_id, device)?;
                 status.polls.iter().filter(|poll| poll.id == id).try_for_each(unanswered)?;
-                self.questions.note_motion(branch_id, id, device);
-                ControlReply::Later(branch_id, Until::Counted(device, now + PATIENCE))
+                let number = self.questions.note_motion(branch_id, id, device);
+                ControlReply::Later(branch_id, Until::Counted((device, number), now + PATIENCE))
             }
             CallRequest::LetIn(name) => {
                 let device = pick_member(cx, status, &name)?;
@@ -92,7 +92,7 @@ impl Session {
                     cx.peer.vote(now, branch_id, asked.id, yes)?;
                     self.questions.note_answer(branch_id, asked.id);
                 }
-                ControlReply::Later(branch_id, Until::Counted(poll.subject, now + PATIENCE))
+                ControlReply::Later(branch_id, Until::Counted((poll.subject, 0), now + PATIENCE))
             }
             CallRequest::Talk | CallRequest::TalkOn | CallRequest::Urgent => {
                 if status.view.is_none() && status.regroup_offer.is_none() {

@@ -82,10 +82,11 @@ impl Questions {
         self.open.entry((branch_id, id)).and_modify(|question| question.is_answered = true);
     }
 
-    /// Notes a vote that the person has asked for, and so has said yes to.
-    pub fn note_motion(&mut self, branch_id: BranchId, id: PollId, subject: DeviceId) {
+    /// Notes a vote that the person has asked for, and so has said yes to. Gives its number.
+    pub fn note_motion(&mut self, branch_id: BranchId, id: PollId, subject: DeviceId) -> u32 {
         self.enter(branch_id, id, (Motion::Expel, subject));
         self.note_answer(branch_id, id);
+        self.open[&(branch_id, id)].number
     }
 
     /// The vote that is shown under `number`, if one still is.

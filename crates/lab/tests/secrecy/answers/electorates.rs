@@ -2,6 +2,8 @@
 
 use muster_lab::sim::Incident;
 use muster_node::{Opening, Peer};
+use muster_session::report::Report;
+use muster_session::session::{CallRequest, ControlRequest};
 
 use super::merges::rank_last;
 use super::polls;
@@ -78,6 +80,25 @@ fn whoever_has_said_no_counts_in_the_next_question_too() {
     call.vote("1", true).vote("2,3", false).advance(1_000);
     move_to_expel(drop_two(&mut call).advance(60_000), 0, 4);
     assert_eq!(bars(call.vote("1", true).advance(5_000), 0), 0);
+}
+
+#[test]
+fn a_second_expel_is_answered_with_the_new_question() {
+    let mut call = call_of(5, 6);
+    let expel = |call: &mut Incident| {
+        let order = CallRequest::Expel("peer-4".into());
+        call.ask(0, ControlRequest::Order { call: None, order })
+    };
+    expel(&mut call).unwrap();
+    assert!(expel(drop_two(call.advance(1_000)).advance(1_000)).is_err());
+    let reports = expel(call.advance(31_000)).unwrap();
+    call.advance(1_000);
+    let shown =
+        std::iter::from_fn(|| reports.try_recv().ok()).filter_map(|report| match &*report {
+            Report::Poll(poll) => Some((poll.yes, poll.needed, poll.carried)),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(shown), [(1, 2, None)]);
 }
 
 #[test]
