@@ -9,7 +9,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | Entry | Status |
 | --- | --- |
 | [The code against its sources](sources.md) | measured |
-| [A vote waits for those who drop out of it](a-vote-waits-for-the-absent.md) | decided |
+| [A vote waits for those who drop out of it](a-vote-waits-for-the-absent.md) | replaced by [whose answers count](whose-answers-count.md) |
 | [A bound on every loop](bounded-loops.md) | decided |
 | [Closing a call that can never vote again](closing.md) | decided |
 | [Who sends an entrant what it lacks](convoys-and-tails.md) | decided |
@@ -271,6 +271,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [What testers left open in 0.6.0](testers-of-the-sixth-release.md) | measured |
 | [The fault search after the fixes](third-release-search.md) | measured |
 | [Why `progress` broke, by cause](why-progress-broke.md) | measured |
+| [The alarms of safety that earlier searches had left](alarms-of-secrecy-left-untraced.md) | partly fixed |
 | [The README's commands on a bare machine](a-bare-machine.md) | decided |
 | [A real peer explains itself](a-peer-explains-itself.md) | decided |
 | [Channels and former members in the lab](channels-in-the-lab.md) | decided |
