@@ -34,12 +34,13 @@ Two exchanges on a simulated link of 300 to 320 ms each way, with 1% loss and 1,
 
 Each part by itself, at 1 Mbit/s and on the first seed: with no enclosures the board never fills, and the slowest alert takes 1.3 s. With no urgency it fills as above, and the slowest alert takes 65 s. At 32 kbit/s with no urgency, the first had not come after 145 s.
 
-With real processes, 800 teams of two and 600 ms, on a busy machine, the board filled, and three alerts of three showed.
+With real processes at 600 ms, on a busy machine, one run each: 800 teams of two filled the board, and three alerts of three showed. 1,500 filled it in 69 s, and three alerts then showed within 0.7 s.
 
 ## The cost, and what is left
 
 - An alert whose sender never comes back stays red until somebody clears it, on each watcher's board.
 - So does one whose end misses the watcher: its author and its call must both be gone, or twelve later ends must have come while the watcher was away.
+- An alert that a watcher has never had, because it was out of reach until nobody was left on that channel, does not reach it later. Its holders no longer know that its call was a channel's, and a private call's alert is not for the board. That is by reading.
 - Whoever passes a post on can see that it tells of an alert.
 - The window narrows when an answer is 50 ms later than the quickest. On a link with more jitter than that a big board will not fill, though alerts still go first. That is by reading.
 - A row's other figures are still from one part of the team, and are not saved.

@@ -1,6 +1,6 @@
 // An order that waits for the person fills the page. A card with that right also sends them, and sees the count.
 
-import { confirm, show } from "./dialogs.js";
+import { confirm, isPrompting, show } from "./dialogs.js";
 import { sentOrders, updateOrders } from "./drafts.js";
 import { drawList, find, findAs, findButton, idOf, quote, write } from "./draw.js";
 import { openMicrophone } from "./sound.js";
@@ -158,7 +158,8 @@ export function wireOrders(send, showProblem) {
   function drawWaiting([first, ...rest]) {
     const section = find(document, "#order");
     const wasHidden = section.hidden;
-    section.hidden = !first;
+    // Covering an alert that is being typed would swallow its Enter. The order has a card meanwhile.
+    section.hidden = !first || isPrompting();
     if (!first) return;
     write(find(section, "h2"), first.headline);
     write(find(section, ".words"), first.detail);

@@ -54,6 +54,19 @@ test("words that are typed straight into Alert or Orders go to its box", async (
   );
 });
 
+test("an order does not cover an alert that is being typed", async (t) => {
+  const { ana, ben } = await gather(t);
+  const page = await ben.page();
+  await button(page, "CMD 2 on the air").click();
+  await page.getByRole("region", { name: "CMD" }).getByRole("button", { name: "Alert" }).click();
+  await page.keyboard.type("man down");
+  ana.ask("order", "Evacuate");
+  await sees(page, "ORDER from Ana");
+  await page.keyboard.press("Enter");
+  await eventually("the alert", () => JSON.stringify(ana.ask("status").calls).includes("man down"));
+  await page.getByRole("alertdialog").getByText("Evacuate").waitFor();
+});
+
 test("an order is replaced only by a question that names it, and for no more channels than it had", async (t) => {
   const { ana } = await gather(t);
   const page = await ana.page();
