@@ -29,7 +29,8 @@ An answer from another call counts for a team only once that team's own call has
 
 ## The cost
 
-- A card with rights grows by 13 letters for each person on each channel: about 80 kB at 6,000.
+- A card with rights grows by 13 letters for each person on each channel. With 6,000 people on two each, it went from 19 kB to 175 kB, and a deputy's from 844 kB to 1,000.
+  Enrolling those, of whom 50 have rights, took 6.0 s of processor time against 3.5, and a rerun 0.9 against 0.6. That is one run each, and a test build against a release.
 - Such a card changes when anybody is swapped for another, and not only when a number does. After a lost tablet is replaced, no count of its team is complete until the sender has its new card.
 - A card of 0.8.0 has no list. It gives orders, shows silent teams, and says why it is never complete.
 - An order to everybody waits for every card with no channel. At first that took in the carrier in the cloud, so no such order could be complete.
@@ -40,4 +41,5 @@ An answer from another call counts for a team only once that team's own call has
 These err on the safe side: a count that is not complete though all have answered.
 
 - After a partial roster, somebody whom it leaves out belongs on every channel that they ever had, since the office's register keeps no more.
+- After a closing, an order to a division that has ended is never complete, since the plan no longer says who was on it.
 - A walk-in who never agreed belongs until a deputy takes them off.

@@ -45,10 +45,14 @@ Only the last was built, so the others have estimates and no measurements.
 
 Those are the bounds of the tests in `crates/orders`, on simulated links of 5 to 25 ms with 1% loss.
 
+`scenarios/orders/five_hundred.toml`, simulated on seed 1, against 0.8.0: the last screen after 329 ms (390), the slowest acknowledgement counted after 855 ms (784), and 56,941 packets a second (56,895).
+Of 300 fresh seeds of the search with orders, none broke a rule about them. Four broke another promise, as four did on 0.8.0.
+
 ## Wrong guesses
 
 - Comparing the eight bytes seemed enough for both ends to fall silent. One end could see that they agreed and say nothing more, so a cancel's signer never learnt that it had left the device.
 - Holding an order back from the screen seemed enough to keep their order. A holder that had the first and the sixth passed the sixth on, to somebody who had not heard of the rest.
+- A cancel that 0.8.0 had saved was taken to have left the device, so a new card could delete it unasked. A tester (a model) found that. It now counts as unsent until a neighbour has it.
 
 ## Left
 

@@ -12,5 +12,6 @@ Area: messages. Status: fixed.
 which doubles up to 4 s if that goes on. Numbered beacons from the sender would also do, but they never fall silent.
 
 **Test.** `a_lost_sender_starts_no_storm_and_is_found_again`. Among 61, spreading three orders and a watch takes about 4,000 datagrams, the loss 2,100, and the next 20 s 750.
+With 69 real processes, unicast went from 204 packets a second to 1,087 for 2 s, and the slowest of eight joins took 0.6 s. A first run, on three overloaded cores, went from 523 to 1,547, and a join took 26 s.
 
 **Cost.** When the shortest way breaks, answers and summaries wait 1 s for a longer one.

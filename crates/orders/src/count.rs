@@ -69,23 +69,31 @@ impl Count {
 
         let team = |channel: Option<&Channel>, belong: &BTreeSet<Who>, former: &BTreeSet<Who>| {
             let sheet = channel.and_then(|it| sheets.get(&Some(it.clone())));
+            // A team that the order names is not made complete by being broken up.
+            let is_named = !to.is_empty();
+            let belong = if is_named && belong.is_empty() { former } else { belong };
+            // Whoever has been taken off is let off, unless the order waits for them.
+            let is_owed = |who: &&Who| {
+                !former.contains(who) || best.get(who).is_some_and(|it| it.1 == Answer::Has)
+            };
             let lines = sheet.into_iter().flat_map(|it| it.lines.keys());
             // Until its call has reported, whoever may be in that could have guests beside them.
             let has_answered = |who: &&Who| {
-                let is_done = best.get(who).is_some_and(|it| it.1 > Answer::Has);
+                let is_done =
+                    best.get(who).is_some_and(|it| !matches!(it.1, Answer::Lacks | Answer::Has));
                 outside.contains(who) || is_done && (sheet.is_some() || channel.is_none())
             };
-            let seen =
-                lines.filter(|it| !former.contains(it)).chain(belong.iter().filter(has_answered));
+            let seen = lines.filter(is_owed).chain(belong.iter().filter(has_answered));
             let seen = BTreeMap::from_iter(seen.filter_map(|who| Some((*who, *best.get(who)?))));
             let people = seen.iter().filter(|it| it.1.1 != Answer::Unattended);
             let mut people = Vec::from_iter(people.map(|(who, it)| (*who, it.0.clone(), it.1)));
             people.sort_by(|a, b| (a.2, &a.1).cmp(&(b.2, &b.1)));
             let unnamed = sheet.map_or(0, |it| it.length as usize - it.lines.len());
             let unseen = belong.iter().filter(|it| !seen.contains_key(it)).count();
-            let may_lack_some = unseen > 0 || !roll.knows_people;
+            let may_lack_some = unseen > 0 || !roll.knows_people || is_named && belong.is_empty();
             let state = match () {
                 _ if sheet.is_none() && seen.is_empty() => TeamState::Silent,
+                _ if is_named && people.is_empty() && unnamed == 0 => TeamState::Silent,
                 _ if may_lack_some && unnamed == 0 && seen.keys().all(|it| *it == sender) => {
                     TeamState::Silent
                 }

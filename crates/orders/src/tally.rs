@@ -19,10 +19,10 @@ const TEAM: usize = 16;
 pub enum Answer {
     /// Its call lists it, and it is not known to have the order.
     Lacks,
-    /// Its device has it.
-    Has,
-    /// So has a recorder or a gateway, which has nobody to acknowledge it.
+    /// A recorder or a gateway has it, and has nobody to acknowledge it. Its card may yet be used by a person.
     Unattended,
+    /// Its person's device has it.
+    Has,
     /// Its person has acknowledged it.
     Acknowledged,
 }

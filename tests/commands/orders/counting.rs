@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::{count, order};
 use crate::organisation::Office;
-use crate::support::{Device, Process};
+use crate::support::{Device, Process, eventually};
 
 const HEAD: &str = "name,callsign,channels,rights\nDee,D1,MED,deputy orders\nAnn,A1,MED,\n";
 
@@ -74,7 +74,7 @@ fn somebody_on_no_channel_is_waited_for_and_a_revoked_answer_is_struck() {
 }
 
 #[test]
-fn whoever_a_deputy_has_taken_off_is_not_waited_for_and_is_counted_where_they_belong() {
+fn an_answer_counts_after_its_person_has_left_the_call_or_been_taken_off() {
     let office = Office::new(&format!("{HEAD}Cy,C1,,\n"));
     let [dee, ann, cy] = ["D1", "A1", "C1"].map(|it| office.member(it));
     let (mut post, [mut anns, _cys]) = start(&dee, [&ann, &cy]);
@@ -87,7 +87,32 @@ fn whoever_a_deputy_has_taken_off_is_not_waited_for_and_is_counted_where_they_be
     order(&mut anns, "given");
     ann.ask(&["leave", "MED"]);
     ann.ask(&["acknowledge"]);
-    count(&dee, |it| it["complete"] == true && it["acknowledged"] == 2);
+    assert_eq!(count(&dee, |it| it["acknowledged"] == 2)["complete"], false);
+    cy.ask(&["acknowledge"]);
+    count(&dee, |it| it["complete"] == true);
+}
+
+#[test]
+fn a_team_that_is_moved_away_or_closed_has_not_thereby_acknowledged() {
+    let office = Office::new(&format!("{HEAD}Bo,B1,SAR,\nCy,C1,MED,\n"));
+    let [dee, bo] = ["D1", "B1"].map(|it| office.member(it));
+    let (_post, [mut bos]) = start(&dee, [&bo]);
+    dee.ask(&["order", "Go", "--to", "SAR"]);
+    count(&dee, |it| it["teams"][0]["not_acknowledged"][0].is_object());
+    dee.ask(&["assign", "DIV", "B1", "C1", "--only"]);
+    bos.until("plan", |it| it["plan"] == "reassigned");
+    // A later order's count is made after this one's.
+    dee.ask(&["order", "Stay", "--to", "DIV"]);
+    let first = || dee.ask(&["order"])["orders"][0]["count"].take();
+    assert_eq!(states(&first()), json!([["SAR", "waiting", 0]]));
+    bo.ask(&["acknowledge"]);
+    eventually(|| (first()["complete"] == true).then_some(()));
+
+    bos.until("order", |it| it["text"] == "Stay");
+    bo.ask(&["acknowledge"]);
+    count(&dee, |it| states(it) == json!([["DIV", "answered", 1]]));
+    dee.ask(&["close-period"]);
+    assert_eq!(count(&dee, |it| it["teams"][0]["not_on_air"] == 0)["complete"], false);
 }
 
 #[test]
@@ -99,4 +124,23 @@ fn a_carrier_with_no_channel_is_not_waited_for() {
     dee.ask(&["order", "Go"]);
     acknowledge(&ann, &mut anns);
     assert_eq!(states(&count(&dee, |it| it["complete"] == true)), json!([["MED", "complete", 0]]));
+}
+
+#[test]
+fn somebody_whose_device_was_a_recorder_when_the_order_came_is_waited_for() {
+    let office = Office::new(HEAD);
+    let [dee, ann] = ["D1", "A1"].map(|it| office.member(it));
+    let (_post, address) = dee.up(&[]);
+    let takes = ann.home.with_file_name("takes");
+    let args = ["join", "MED", "--via", &address, "--record", takes.to_str().unwrap()];
+    let recorder = Process::spawn(crate::sound::peer(&ann, &args));
+    dee.ask(&["order", "Go"]);
+    count(&dee, |it| it["complete"] == true);
+    drop(recorder);
+    let _anns = ann.up(&["--via", &address]);
+    count(&dee, |it| {
+        it["complete"] == false && it["teams"][0]["not_acknowledged"][0]["name"] == "Ann"
+    });
+    ann.ask(&["acknowledge"]);
+    count(&dee, |it| it["complete"] == true && it["acknowledged"] == 2);
 }

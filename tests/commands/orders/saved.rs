@@ -33,7 +33,11 @@ fn they_open_as_they_were_and_their_ends_hold() {
     let counted = post.ask(&["order"])["orders"][2]["count"].take();
     assert_eq!([&counted["acknowledged"], &counted["listed"]], [2, 3]);
     assert_eq!(post.ask(&["board"])["is_new"], false);
+    // Nothing says that the cancel has left this device, until another shows that it has it.
+    let unsent = || post.ask(&["status"])["unsent"]["orders"].take();
+    assert_eq!(unsent(), 1);
     let _ana = ana.up(&["--via", &address]);
+    eventually(|| (unsent() != 1).then_some(()));
     assert_eq!(
         orders(&ana),
         json!([

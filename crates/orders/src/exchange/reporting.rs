@@ -31,7 +31,7 @@ impl<L: Copy + Ord> Exchange<L> {
     fn answer(&self, held: &HeldOrder) -> Option<Answer> {
         let around = self.around.as_ref().filter(|_| held.stands() && held.is_shown)?;
         Some(match around.is_person {
-            true if held.is_acknowledged => Answer::Acknowledged,
+            _ if held.is_acknowledged => Answer::Acknowledged,
             true => Answer::Has,
             false => Answer::Unattended,
         })

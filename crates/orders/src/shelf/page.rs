@@ -66,12 +66,16 @@ fn upgrade((device, over, all): FirstPage) -> Page {
         let [is_shown, is_acknowledged, is_cleared, is_disowned] = flags;
         if order.is_cancel() {
             let signer = order.sender();
+            // It does not say what has left the device, so that is not known until a neighbour shows it.
+            let own = Some(order.id()).filter(|_| signer == device && ended_by.is_none());
             cancels.insert(order, None);
+            cancels.unsent.extend(own);
             cancels.disown(|it| (it.device == signer).then_some(is_disowned));
             continue;
         }
         let tally = tally.map(upgrade_tally);
-        let is_unsent = tally.as_ref().is_some_and(|it| !it.has_reached_any_but(&device));
+        let is_unsent =
+            tally.as_ref().map_or(is_acknowledged, |it| !it.has_reached_any_but(&device));
         let order = HeldOrder {
             order,
             voice,
