@@ -282,6 +282,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Merging four redesigns at once](four-redesigns-at-once.md) | decided |
 | [Half the manual](half-the-manual.md) | decided |
 | [Faults on real processes, without root](lab-with-real-processes.md) | decided |
+| [The search plays orders among deputies](orders-among-deputies.md) | decided |
 | [The simulator and the fault search](simulator-and-search.md) | decided |
 | [The field's words, in the code](the-fields-words.md) | decided |
 | [The session in the simulator](the-session-in-the-simulator.md) | decided |
