@@ -19,6 +19,8 @@ Area: organisation. Status: fixed.
 Nearby were five more. A text lost its mark at a restart, whoever had revoked its author. A tablet that had been shown its notice could send an order once its call had ended.
 `muster notice` left the secrets of a stopped device. `doctor` passed a card that could not be read. And `revoke` refused an id with a letter in it, which it had put in upper case.
 
+On the page, a revoked device in a call of two had a green *On the air*, and a tile called a revoked last speaker `unchecked`.
+
 **Cause.** Each composed its own answer. The mark was kept only for those whom this run had seen seated, and the notice that was shown only by the call.
 
 **Fix.** All [ask one function](../out-is-out.md). The log has a line `out`, which holds until the next. A first version ended it with that device's next card, which comes a moment after its join, so a tester found a reinstated device joining as `revoked`. The mark is worked out for the authors of all held notes.

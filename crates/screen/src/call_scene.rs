@@ -112,7 +112,8 @@ impl CallScene {
             id: state.view.call.clone(),
             name: title(state),
             chosen: Some(id) == chosen,
-            banner: state.hearing.banner(&context(state)),
+            banner: super::desk::out(glance)
+                .unwrap_or_else(|| state.hearing.banner(&context(state))),
             people: people(state, &glance.device, speaking, talking),
             questions,
             regroup,

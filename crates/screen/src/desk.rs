@@ -158,12 +158,17 @@ impl RingScene {
     }
 }
 
+/// That of a device which is out. A call of two cannot remove it, so it may still have a seat.
+pub fn out(glance: &Glance) -> Option<Banner> {
+    let revoked = glance.revoked.then(|| Banner::new(Mood::Bad, "Card revoked", REVOKED));
+    let lapsed = || Banner::new(Mood::Doubtful, "Signed out", muster_session::wording::LAPSED);
+    revoked.or_else(|| glance.lapsed.then(lapsed))
+}
+
 /// What a peer that is in no call is there for.
 pub fn standby(desk: Option<&Desk>, glance: &Glance) -> Banner {
-    if glance.revoked {
-        return Banner::new(Mood::Bad, "Card revoked", REVOKED);
-    } else if glance.lapsed {
-        return Banner::new(Mood::Doubtful, "Signed out", muster_session::wording::LAPSED);
+    if let Some(banner) = out(glance) {
+        return banner;
     }
     // A channel that the person has left since, or that has no call, is no longer news.
     let tiles = || desk.iter().flat_map(|desk| &desk.channels);
@@ -198,7 +203,9 @@ fn last_speaker(call: &CallState) -> Option<String> {
     let last = call.last_spoke.as_ref()?;
     let holder = call.vetting.verified.iter().find(|it| it.device == last.device);
     let callsign = holder.map(|it| &it.callsign).or(last.callsign.as_ref());
-    let who = callsign.cloned().unwrap_or_else(|| call.vetting.cite(&last.name, &last.device));
+    let out = last.mark.map(|mark| format!("{mark} {}", last.name));
+    let who =
+        out.or(callsign.cloned()).unwrap_or_else(|| call.vetting.cite(&last.name, &last.device));
     let when = match last.seconds_ago {
         ..10 => "Just now".into(),
         seconds @ ..60 => format!("{} s ago", seconds / 10 * 10),

@@ -521,6 +521,9 @@ pub struct LastSpoke {
     /// Only for the screens. It outlasts its holder's seat.
     #[serde(skip)]
     pub callsign: Option<String>,
+    /// So does this, if they are out.
+    #[serde(skip)]
+    pub mark: Option<&'static str>,
     pub name: String,
     pub device: String,
     pub seconds_ago: u64,

@@ -4,6 +4,7 @@ use muster_node::Home;
 
 use super::Office;
 use super::deputies::{gather, is_with, wait};
+use crate::page::{Page, scene};
 use crate::support::{Device, Process};
 
 const ROSTER: &str = "name,callsign,channels,rights\nDee,D1,MED-1,deputy\nAnn,A1,MED-1,\n\
@@ -208,4 +209,28 @@ fn a_walk_in_signs_in_again_though_the_cancel_of_their_alert_can_never_leave() {
     let code = again.until("plan", |it| it["plan"] == "code");
     others[0].0.ask(&["vouch", code["code"].as_str().unwrap(), "Wes", "--on", "MED-1"]);
     is_with(&mut again, "MED-1", &["Dee", "Ann", "Bo", "Ed", "Wes"]);
+}
+
+fn await_on_page(device: &Device, words: &str) {
+    let page = Page::of(device);
+    wait(|| scene(&mut page.watch(), |_| true).to_string().contains(words));
+}
+
+#[test]
+fn a_revoked_device_that_keeps_its_seat_is_not_shown_as_on_the_air() {
+    let office = Office::new(ROSTER);
+    let [(ann, _anns), (bo, _bos)] = gather(&office, ["A1", "B1"]);
+    ann.ask(&["notice", &office.revoke("B1")]);
+    await_on_page(&bo, "Card revoked");
+}
+
+#[test]
+fn a_tile_marks_its_last_speaker_once_that_is_out() {
+    let office = Office::new(ROSTER);
+    let [(dee, mut dees), (bo, _bos)] = gather(&office, ["D1", "B1"]);
+    let _talk = bo.run(&["talk"]);
+    dees.hears(&["Bo"]);
+    dee.ask(&["revoke", "B1"]);
+    is_with(&mut dees, "MED-1", &["Dee"]);
+    await_on_page(&dee, ": revoked Bo");
 }

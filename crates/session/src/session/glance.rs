@@ -82,6 +82,8 @@ impl Session {
                     .zip(call.speakers.last_speaker());
                 last.callsign =
                     known.and_then(|(all, who)| all.callsign(who)).map(|it| it.to_string());
+                last.mark =
+                    call.speakers.last_speaker().and_then(|it| cx.peer.out(it)).map(Out::mark);
             }
             (!self.is_hidden(status)).then_some((status.branch_id, state))
         };

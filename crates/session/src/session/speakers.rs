@@ -149,7 +149,13 @@ impl SpeakerCounts {
     pub fn last_spoke(&self, now: Time) -> Option<LastSpoke> {
         let (device, count) = self.latest()?;
         let (name, seconds_ago) = (count.name.clone(), (now - count.last_frame).as_secs());
-        Some(LastSpoke { callsign: None, name, device: device.to_string(), seconds_ago })
+        Some(LastSpoke {
+            callsign: None,
+            mark: None,
+            name,
+            device: device.to_string(),
+            seconds_ago,
+        })
     }
 
     pub fn plays(&self, now: Time, speaker: &DeviceId) -> bool {
