@@ -49,3 +49,26 @@ A rate that rises and falls with the measured delay lost: a client is heard thre
 Each call holds a copy of the plan, so each batch of 64 copied all deeds ever signed, and the session then walked them. Now moves are filed by period and by person, behind shared pointers, and only the live are copied or walked.
 News is filed by whom it concerns. Moves that concern neither this device nor its channels are handed to the calls four times a second. A write appends, and no longer reads both files.
 The allowance of moves is for each period, and no honest revocation or closing reaches a limit. The price is that a lost deputy's altered code can sign more, until the office's notice has spread.
+
+## Measured
+
+`bench/fortnight.py`, with the tests' build, on loopback. The machine was shared with builds and searches, at a load of over 100 on 32 cores, so each figure is an upper bound. A cell is the median of the periods, and their range.
+
+| Run | Deputy's CPU for a sheet, s | The last who runs has its move, s | The carrier has all, s | The last is back, s | Longest gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| 28 periods, 24 running, on 3 cores | 1.4 (0.8-2.7) | 2.1 (2.0-4.7) | 6.0 (4.7-9.2) | 0.22 (0.14-0.57) | 110 (up to 517) |
+| 22 periods, 4 running, on 9 cores | 2.0 (0.9-2.9) | 1.6 (1.6-1.8) | 5.4 (4.9-6.2) | 0.10 (0.06-0.15) | 108 (70-152) |
+| 28 periods, 24 running, on 9 cores, beside the CI | 2.2 (1.0-2.9) | 3.9 (2.2-7.2) | 7.8 (5.9-11.3) | 0.21 (0.08-0.50) | 179 (85-313) |
+
+In the first run the deputy's press timed out part-way, so its later gaps were not measured. Its gap of 517 ms and the third run's 7.2 s miss the aims. They were not traced, and want a run on an idle machine.
+The last sheet takes about twice the CPU of the first. A third of a deputy's CPU is the log's thread, which by then rewrites its full files. A carrier grows from 50 MB to 160 or 180, since it holds all 168,000 moves in memory.
+
+| Also | 0.8.0 | Now |
+| --- | --- | --- |
+| A sheet after 14 periods, by the tester's script: CPU, and the listener's gap | 7 s, and 0.8 to 1.1 s | 1.4 s, and 87 ms |
+| 6,000 moves over 500 kbit/s in the simulator, one seed, and the longest gap | 169 s, and 47 ms | 120 s, and 64 ms |
+| A carrier gives 3,000 clients a move each, in a unit test, at round trips of 20 and 600 ms | Not run | 4 s, and 168 s |
+
+The second row was taken with 60 ms as the prompt answer. So thousands of clients behind a long path are still served at 100 kbit/s. One device takes a backlog at four deeds a round trip.
+
+The search with deputies held on seeds 0 to 299, before ferries were elected as they are now.

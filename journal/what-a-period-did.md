@@ -40,7 +40,7 @@ The price of the chosen rule is that it is about a person, and not about a deed.
 `crates/org/tests/periods.rs` plays histories of two deputies and one person on the real desk and reading: 12 moves, 4 closings, and hearing from the other. It judges each from the commands alone, with either deputy revoked and with neither.
 It also gives each channel's door, and the person, only their part of the plan, and tries every pass that the person has ever had.
 
-All 483,517 histories of four steps hold. CI plays those of three, and 500 random ones of twelve.
+All 483,517 histories of four steps hold, and 100,000 random ones of twelve. With 0.8.0's rules it fails at once. CI plays those of three, and 500 random ones of twelve.
 
 It found two faults within a second, both in the desk, and both in 0.8.0 too. **The wrong guess** behind both was that a deputy need not say what is so already.
 

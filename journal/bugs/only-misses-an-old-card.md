@@ -6,7 +6,9 @@ Area: organisation. Status: fixed.
 
 **Cause.** `--only` named the channels that the deputy's roster gave him. A deputy cannot know which card somebody holds.
 
-**Fix.** Such a move also says that the card itself no longer counts, but for channels that the person is assigned to. It ends as an *off* does. That is a spare bit of the move, so no layout has changed.
+**Fix.** Such a move also says that the card itself no longer counts, but for channels that the person is assigned to. That is a spare bit of the move, so no layout has changed.
+
+At first it ended as an *off* does. A second tester showed that it then shut a channel of the office's next card, through each `--keep`, and that nothing showed why. Now any closing ends it, and `plan` lists those people.
 
 **Tests.** `only_takes_somebody_off_channels_that_the_deputy_s_roster_does_not_know_of`, and `only_takes_somebody_with_an_older_card_out_of_its_call_until_the_period_ends`.
 

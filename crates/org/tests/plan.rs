@@ -229,11 +229,11 @@ fn only_takes_somebody_off_channels_that_the_deputy_s_roster_does_not_know_of() 
     assert_eq!(it.on(&plan, 4), "B,C,DIV C");
     it.sign(0, &mut plan, only());
     assert!(it.on(&plan, 4) == "DIV C" && it.sign(0, &mut plan, only()).is_empty());
-    it.sign(1, &mut plan, PlanEdit::Close(channels(&["DIV C"])));
     it.sign(1, &mut plan, place(4, &["B"], &[]));
     assert_eq!(it.on(&plan, 4), "B,DIV C");
-    it.sign(1, &mut plan, PlanEdit::Close(vec![]));
-    assert_eq!(it.on(&plan, 4), "B,C");
+    // The office may give a new card between periods.
+    it.sign(1, &mut plan, PlanEdit::Close(channels(&["DIV C"])));
+    assert_eq!(it.on(&plan, 4), "B,C,DIV C");
 }
 
 #[test]

@@ -90,6 +90,7 @@ fn a_closing_undoes_no_leave() {
     ann.ask(&["leave", "MED-1"]);
     dee.ask(&["assign", "DIV C", "A1", "--only"]);
     wait(|| channels(&ann) == ["DIV C"]);
+    assert_eq!(dee.ask(&["plan"])["only"], json!(["A1"]));
     dee.ask(&["close-period"]);
     wait(|| channels(&ann) == ["MED-1"]);
     assert_eq!(places(&ann), ["out"]);

@@ -260,7 +260,7 @@ impl<'a> Desk<'a> {
         // The card in their hands may be older than our roster, so it is no reason to sign nothing.
         let is_so = on.iter().all(|it| reading.assigns(device, it))
             && off.iter().all(|it| reading.is_off(device, it))
-            && !(wish.only && reading.place(device).only.is_none());
+            && (!wish.only || reading.is_confined(device));
         // Else all of it is signed. A half that rested on another deputy's word could become void by itself.
         Ok(if is_so {
             Vec::new()

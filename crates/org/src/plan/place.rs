@@ -13,7 +13,7 @@ pub(super) struct Place<'a> {
     /// The assignments that have not ended.
     pub on: BTreeMap<&'a Channel, &'a Deed>,
     pub off: BTreeMap<&'a Channel, Withdrawal>,
-    /// After a move that [`crate::Act::is_only`], the card counts for these channels at most: those with an assignment in its period, or since.
+    /// After a move that [`crate::Act::is_only`], the card counts for these channels at most: those with an assignment in that period.
     pub only: Option<BTreeSet<&'a Channel>>,
 }
 
@@ -89,7 +89,8 @@ impl<'a> Place<'a> {
     fn close(&mut self, kept: &[&Channel]) {
         let was_assigned = !self.on.is_empty();
         self.on.retain(|channel, _| kept.contains(channel));
-        self.only.take_if(|_| self.on.is_empty());
+        // No closing keeps that, or it would shut the channels of the next card too.
+        self.only = None;
         for (channel, off) in self.off.iter_mut().filter(|_| self.on.is_empty()) {
             off.has_ended |= was_assigned || !kept.contains(channel);
         }

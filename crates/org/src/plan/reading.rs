@@ -146,6 +146,11 @@ impl<'a> Reading<'a> {
         self.channels_of(device, &[]).iter().any(|(it, _)| *it == channel)
     }
 
+    /// Whether a move that [`Act::is_only`] holds for `device`.
+    pub fn is_confined(self, device: &DeviceId) -> bool {
+        self.place(device).only.is_some()
+    }
+
     /// Whether a move keeps `device` off `channel`.
     pub fn is_off(self, device: &DeviceId, channel: &Channel) -> bool {
         !self.place(device).withdrawals(channel).is_empty()

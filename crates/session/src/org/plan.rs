@@ -124,6 +124,9 @@ pub struct Overview {
     /// Callsigns, by channel.
     pub on: BTreeMap<Channel, BTreeSet<String>>,
     pub off: BTreeMap<Channel, BTreeSet<String>>,
+    /// Those who are on no other channel in this period, whatever card they hold.
+    #[serde(default)]
+    pub only: BTreeSet<String>,
     pub revoked: BTreeSet<String>,
     /// Each with who has vouched for them, in words.
     pub walk_ins: BTreeSet<String>,
@@ -214,6 +217,7 @@ impl Overview {
                 it.walk_ins.insert(format!("{name} ({callsign}, vouched for by {})", by.callsign));
                 given_again.insert(callsign.clone());
             }
+            it.only.extend(plan.is_confined(&who.device).then(|| callsign.clone()));
             for (channel, _) in plan.channels_of(&who.device, &[]) {
                 it.on.entry(channel.clone()).or_default().insert(callsign.clone());
             }
@@ -330,6 +334,9 @@ impl fmt::Display for Overview {
         self.off
             .iter()
             .try_for_each(|(channel, who)| write!(f, "\nOff {channel}: {}", all(who)))?;
+        if !self.only.is_empty() {
+            write!(f, "\nOff all other channels: {}", all(&self.only))?;
+        }
         self.walk_ins.iter().try_for_each(|it| write!(f, "\nWalk-in: {it}"))?;
         if !self.revoked.is_empty() {
             write!(f, "\nRevoked: {}", all(&self.revoked))?;
