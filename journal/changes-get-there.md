@@ -56,11 +56,12 @@ The allowance of moves is for each period, and no honest revocation or closing r
 
 | Run | Deputy's CPU for a sheet, s | The last who runs has its move, s | The carrier has all, s | The last is back, s | Longest gap, ms |
 | --- | --- | --- | --- | --- | --- |
+| 0.8.0's release build: 1 period, 24 running, on 9 cores | 0.43 | 164 | 164 | 170 | 70 |
 | 28 periods, 24 running, on 3 cores | 1.4 (0.8-2.7) | 2.1 (2.0-4.7) | 6.0 (4.7-9.2) | 0.22 (0.14-0.57) | 110 (up to 517) |
 | 22 periods, 4 running, on 9 cores | 2.0 (0.9-2.9) | 1.6 (1.6-1.8) | 5.4 (4.9-6.2) | 0.10 (0.06-0.15) | 108 (70-152) |
 | 28 periods, 24 running, on 9 cores, beside the CI | 2.2 (1.0-2.9) | 3.9 (2.2-7.2) | 7.8 (5.9-11.3) | 0.21 (0.08-0.50) | 179 (85-313) |
 
-In the first run the deputy's press timed out part-way, so its later gaps were not measured. Its gap of 517 ms and the third run's 7.2 s miss the aims. They were not traced, and want a run on an idle machine.
+In the run on 3 cores the deputy's press timed out part-way, so its later gaps were not measured. Its gap of 517 ms and the last run's 7.2 s miss the aims. They were not traced, and want a run on an idle machine.
 The last sheet takes about twice the CPU of the first. A third of a deputy's CPU is the log's thread, which by then rewrites its full files. A carrier grows from 50 MB to 160 or 180, since it holds all 168,000 moves in memory.
 
 | Also | 0.8.0 | Now |
