@@ -29,3 +29,5 @@ So a cancel is fetched by whoever still shows the alert, and nobody has to remem
 A guest has no pass, and gets it only from a card holder in its own call. An acknowledgement reaches the sender only from a device that the sender has sighted itself.
 
 **Test.** `an_alert_reaches_a_sleeper_whose_channel_has_been_opened_afresh` and `the_alert_of_such_a_sleeper_reaches_the_others` have lost their marks, and now follow the answer and the cancel too. `no_alert_passes_to_or_from_a_sleeper_who_is_revoked` is new.
+
+**A tester (a model) of that** found two faults. A cancel that had been fetched still counted as unsent, so its author now asks after the alert until somebody shows it the cancel. And a sender who never had a seat in the reader's call was not marked *revoked*.

@@ -136,8 +136,11 @@ impl Porter {
     }
 
     /// Whether [`Self::work`] has anything to do. It needs no timer, since beats wake the peer often enough.
-    pub fn is_due(&self, now: Time, board: &Board, gate: BranchId) -> bool {
-        !self.inbox.is_empty() || self.free_at <= now && alerts(board, gate).next().is_some()
+    pub fn is_due(&mut self, now: Time, board: &Board, gate: BranchId) -> bool {
+        if self.free_at <= now && alerts(board, gate).next().is_none() {
+            self.free_at = now + GAP;
+        }
+        !self.inbox.is_empty() || self.free_at <= now
     }
 
     /// Answers what has come, and asks what is due.
@@ -198,9 +201,13 @@ impl Porter {
         let reader = errand.reader;
         let is_good = cx.apart.contains(&(door, reader))
             && reader.signed(PURPOSES[0], &(binding, id, &reply), &signature);
-        let held = cx.board.get(id).filter(|it| is_good && it.stands())?;
+        let held = cx.board.get(id).filter(|_| is_good)?;
         errand.due_at = cx.now + RESTS[1];
         match reply {
+            Reply::Done(Some(cancel)) if !held.stands() => {
+                cx.board.note_carried_abroad(cx.now, reader, &cancel)
+            }
+            _ if !held.stands() => {}
             Reply::Lacks(key, from) if held.note.author != reader && !held.keeps_from(&reader) => {
                 if errand.parcel.as_ref().is_none_or(|it| it.0 != key) {
                     let parcel = Parcel::of(cx.now, held, me, &cx.pass);
@@ -299,10 +306,10 @@ impl Parcel {
     }
 }
 
+/// Those that stand, and our own whose cancels nobody is known to have.
 fn alerts(board: &Board, gate: BranchId) -> impl Iterator<Item = &Held> {
-    board
-        .all_standing()
-        .filter(move |it| it.is_standing_alert() && it.note.call_id == gate.call_id())
+    let standing = board.all_standing().filter(|it| it.is_standing_alert());
+    standing.chain(board.cancelled_in_vain()).filter(move |it| it.note.call_id == gate.call_id())
 }
 
 fn letterbox(random: &mut Random) -> Letterbox {

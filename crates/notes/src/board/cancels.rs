@@ -7,7 +7,7 @@ use muster_base::{CallId, DeviceId, Identity, Signature, Time};
 use muster_consensus::View;
 use serde::{Deserialize, Serialize};
 
-use super::{Board, Held};
+use super::{Board, Fact, Held};
 use crate::note::{Body, NoteId};
 
 const PURPOSE: &str = "muster dated cancel";
@@ -113,6 +113,21 @@ impl Board {
             self.pick(&ends).filter(|it| it.note.call_id != call_id && it.owed().contains(&device));
         let known = ends.filter(|it| it.note.ends.iter().all(is_known));
         for id in Vec::from_iter(known.map(|it| it.note.id())) {
+            self.mark(now, id, |marks| _ = marks.memory.shown.entry(device).or_default());
+        }
+    }
+
+    /// Our alerts whose cancels nobody is known to have.
+    pub(crate) fn cancelled_in_vain(&self) -> impl Iterator<Item = &Held> {
+        let ends = self.all().filter(|it| self.is_own_end(it) && self.is_unsent(it));
+        ends.filter_map(|it| self.get(*it.note.ends.first()?))
+    }
+
+    /// Notes that `device`, in another call of a channel, has shown us this cancel of ours.
+    pub(crate) fn note_carried_abroad(&mut self, now: Time, device: DeviceId, cancel: &Fact) {
+        let ends = self.sift(|it| &mut it.own_ends);
+        let ends = self.pick(&ends).filter(|it| it.note.ends.first() == Some(&cancel.about));
+        for id in Vec::from_iter(ends.map(|it| it.note.id())) {
             self.mark(now, id, |marks| _ = marks.memory.shown.entry(device).or_default());
         }
     }

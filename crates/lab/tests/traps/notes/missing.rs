@@ -244,6 +244,7 @@ fn is_answered_and_cancelled(site: &mut Incident, id: NoteId, author: usize, rea
     });
     site.command(author, |peer, now, it| peer.withdraw_note(now, it, (Body::ALERT, 0))).unwrap();
     site.within(5_000, |site| (0..3).all(|it| !stands(site, it, id)));
+    site.within(5_000, |site| site.peer(author).unwrap().board().unsent().count() == 0);
     assert_eq!(site.members(0), [0, 1], "nobody has asked to move");
 }
 

@@ -111,7 +111,14 @@ impl People {
                 person.lost_at = Some(cx.now);
             }
         }
-        self.out = self.known.keys().filter_map(|it| Some((*it, OutMark::of(cx, it)?))).collect();
+        // An alert can come from somebody who has never had a seat here.
+        let senders = cx.peer.board().all_standing().map(|it| &it.note.author);
+        self.out = self
+            .known
+            .keys()
+            .chain(senders)
+            .filter_map(|it| Some((*it, OutMark::of(cx, it)?)))
+            .collect();
         while self.known.len() > MAX_KNOWN {
             let oldest = self.known.iter().min_by_key(|(_, it)| (it.is_in_touch, it.lost_at));
             oldest.map(|(device, _)| *device).and_then(|device| self.known.remove(&device));
@@ -147,7 +154,8 @@ impl People {
         let seats = self.view.iter().flat_map(|view| &view.seats);
         let others = seats.filter(|seat| seat.device != *device).map(|seat| &seat.name);
         let name = own.map_or(tag("", device), |own| label_among(others.chain([own]), own, device));
-        match self.known.contains_key(device) || !self.is_enrolled {
+        match self.known.contains_key(device) || self.out.contains_key(device) || !self.is_enrolled
+        {
             true => self.somebody(device, name),
             // It has had no chance to show its card.
             false => {
