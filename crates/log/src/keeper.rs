@@ -305,7 +305,14 @@ impl LogPort for LogKeeper {
             _ => state == AlertChange::Raised,
         };
         let age = board.get(id).and_then(|it| it.age(muster_node::now()));
-        let waited = age.filter(|it| state == AlertChange::Raised && *it >= PROMPT);
+        // A restart on its way has lost its age, and its author's clock may be wrong.
+        let seems_old =
+            jiff::Timestamp::now().as_second().saturating_sub(note.stamp) > PROMPT.as_secs() as i64;
+        let waited = match age {
+            _ if state != AlertChange::Raised => None,
+            Some(age) => (age >= PROMPT).then_some(age),
+            None => seems_old.then_some(Duration::ZERO),
+        };
         for mut fact in Vec::from_iter(facts.filter(is_told)) {
             if let LogEntry::Text { note, .. } | LogEntry::Alert { note, .. } = &mut fact {
                 note.waited = waited.and_then(|it| it.as_secs().try_into().ok());

@@ -18,7 +18,7 @@ pub struct Provenance {
     /// When the note was written, by its author's clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sent: Option<Timestamp>,
-    /// The seconds that it had waited on its way, if it was not [`PROMPT`].
+    /// The seconds that it had waited on its way, if it was not [`PROMPT`]. They are 0 if nobody knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waited: Option<u32>,
     /// The device that has acknowledged it.

@@ -68,6 +68,24 @@ fn a_text_and_an_order_that_have_waited_are_late() {
 }
 
 #[test]
+fn a_text_that_has_waited_through_its_sender_s_restart_is_late_and_the_form_says_so() {
+    let [ann, bo] = team();
+    let (mut anns, address) = ann.up(&[]);
+    let mut bos = bo.up(&["--via", &address]).0;
+    for process in [&mut anns, &mut bos] {
+        process.until("view", |view| view["members"][1].is_string());
+    }
+    drop(bos);
+    ann.ask(&["text", "Gave 10 mg"]);
+    drop(anns);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    let (_anns, address) = ann.up(&[]);
+    let _bos = bo.up(&["--via", &address]);
+    assert_eq!(eventually(|| rows(&bo, "text").pop())["late"], true);
+    assert!(bo.words(&["ics309", "--html"]).contains("was sent at"));
+}
+
+#[test]
 fn a_deed_that_the_log_has_lost_gets_its_row_once() {
     let [ann, _] = team();
     let anns = ann.up(&[]);

@@ -260,7 +260,9 @@ impl Entry {
         let moved = self.time.duration_since(self.row.note.sent?).abs();
         let time = print::time(self.time, &TimeZone::system());
         let how = match self.timing {
-            Timing::Late if self.row.note.waited.is_none() && moved >= clocks::UNREMARKED => {
+            Timing::Late
+                if self.row.note.waited.unwrap_or(0) == 0 && moved >= clocks::UNREMARKED =>
+            {
                 let sent = print::time(self.row.note.sent?, &TimeZone::system());
                 return Some(format!(
                     "A message that came at {time} was sent at {sent}, by its sender's clock."
