@@ -38,7 +38,7 @@ A question in the 30 s after a drop needs up to one yes more for each two droppe
 Against 53cce0b4, on 300 fresh seeds of up to 12 peers from 5100000000, four failed with each build and none on safety. On the air at p99 went from 3,623 to 3,452 ms, which is within chance.
 
 A ban that waits for a dropped member deals `lab_dropped_follow_a_closing` anew. On its seeds 1 to 200, one failed before and five after, on `time` or `progress`.
-One of those is the pinned seed 6: a relay is found after 540 ms, as on seed 160 before.
+On 400 more it was seven and six. One of those is the pinned seed 6, where [the only bridge is found late](bugs/false-cap-at-the-only-bridge.md).
 
 **A slip.** A second `expel` was at first answered with the end of the question that it had withdrawn. `a_second_expel_is_answered_with_the_new_question` covers that.
 
