@@ -239,6 +239,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [A cut between two who are dropped loses a word](dropped-pair-is-cut.md) | open |
+| [The only bridge of a partial cut throttles itself, and is found late](false-cap-at-the-only-bridge.md) | open |
 | [Multicast that stops just after a stall is given up late (open)](multicast-stops-after-a-stall.md) | open |
 | [Open: a device sends no control for two seconds after a queue has drained](mute-after-a-queue.md) | open |
 | [A one-way cut among seven who talk costs over 500 ms (open)](one-way-cut-in-a-camp.md) | open |
