@@ -24,3 +24,4 @@ It was shown to fail again, once that was put right.
 
 **A fourth way, mended later.** A device noted whom it shut out only when it spoke or got a key. So a doubt or an exclusion that began and ended during one stall of a pipe was not noticed.
 It now notes that whenever its membership has looked at its state, which walks the members anyway. The test is `sound_that_waited_in_a_pipe_does_not_reach_whoever_was_shut_out_and_let_back_meanwhile`.
+It too passed at first without the fix: the exclusion cancelled the tickets, which brought a key. So it now plays on a side with no majority, where it was seen to fail.

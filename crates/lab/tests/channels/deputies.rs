@@ -142,8 +142,10 @@ fn guests_talk_again_to_whoever_is_moved_back() {
 
 #[test]
 fn sound_that_waited_in_a_pipe_does_not_reach_whoever_was_shut_out_and_let_back_meanwhile() {
-    let mut site = site(4, 0, &[3]);
-    site.advance(3_000).fall_silent().advance(1_000).assign(0, "3", &[], &[MED]);
+    let mut site = site(5, 0, &[3]);
+    // Without a majority no new key comes, at which the speaker would have looked anyway.
+    site.advance(3_000).split(&["0,3", "1,2,4"]).advance(8_000);
+    site.fall_silent().advance(1_000).assign(0, "3", &[], &[MED]);
     let (device, during) = (site.device(0), site.advance(200).operate(0, |_, now| now));
     let after = site.advance(300).assign(0, "3", &[MED], &[]).advance(200).operate(0, |_, now| now);
     for (began, is_heard) in [(during, false), (after, true)] {
