@@ -249,6 +249,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | --- | --- |
 | [A newcomer's walk](a-newcomers-walk.md) | measured |
 | [Bugs that the checks found, and why they were missed](bugs.md) | measured |
+| [The tests that changed with the rule of periods](changed-tests-of-the-plan.md) | measured |
 | [Tests and checks that were made more lenient](changed-tests.md) | measured |
 | [Checks that failed by chance](checks-that-fail-by-chance.md) | measured |
 | [Checks that could hide a fault](checks-that-hid-faults.md) | measured |
