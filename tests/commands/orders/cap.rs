@@ -95,3 +95,23 @@ fn a_revoked_sender_s_order_is_not_given_out() {
     eventually(|| (bo.ask(&["order"])["orders"][0]["disowned"] == true).then_some(()));
     assert_eq!(bo.words(&["order", "--cap"]), "");
 }
+
+#[test]
+fn an_update_that_comes_after_its_cancel_still_ends_what_it_names() {
+    let ann = Office::new(ROSTER).member("A1");
+    let _up = ann.up(&[]);
+    // The last two end an Alert that has yet to come.
+    for (number, kind, earlier, then) in [
+        (1, "Alert", &[][..], &["1"][..]),
+        (3, "Cancel", &[2], &["1"]),
+        (2, "Update", &[1], &[]),
+        (6, "Cancel", &[5], &[]),
+        (5, "Update", &[4], &[]),
+    ] {
+        assert_eq!(pass_on(&ann, &county(number, kind, earlier)).exit(), 0);
+        assert_eq!(standing(&ann), then);
+    }
+    for late in [county(2, "Update", &[1]), county(4, "Alert", &[])] {
+        pass_on(&ann, &late).fails(3, "not_possible");
+    }
+}

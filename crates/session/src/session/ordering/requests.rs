@@ -74,7 +74,14 @@ impl Session {
                 (replaces, to, Draft { text, voice, source, ..Draft::default() })
             }
         };
-        let PassedOn { old, withdraws } = match (&draft.source, names) {
+        // A message that is over by now still ends what it names.
+        let source = draft.source.clone();
+        let (to, draft) = match source.as_ref().is_some_and(|it| cx.peer.orders().is_withdrawn(it))
+        {
+            true => (Some(Vec::new()), Draft::default()),
+            false => (to, draft),
+        };
+        let PassedOn { old, withdraws } = match (&source, names) {
             (Some(source), names) => {
                 PassedOn::of(cx, source, &names.unwrap_or_default(), draft.text.is_none())?
             }
