@@ -402,6 +402,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [gpsd was lost in silence](gpsd-lost-in-silence.md) | fixed |
 | [A text was overtaken on a holder's word](holder-waives-a-text.md) | fixed |
 | [A late text was listed last, if the call had moved](late-text-listed-last.md) | fixed |
+| [A CAP Update that came after its Cancel left its Alert standing](late-update-ended-nothing.md) | fixed |
 | [Somebody who had hung up was on every roll call as missing](leaver-listed-as-missing.md) | fixed |
 | [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | fixed |
 | [A leaver read a text from a frozen call](leaver-read-a-text-from-a-frozen-call.md) | fixed |
