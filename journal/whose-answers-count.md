@@ -58,3 +58,7 @@ Each of four weakenings breaks it within five acts: forgetting the dropped, move
 
 Sixteen, and two stories on real processes, let a vote carry with half of the list or fewer. Four did so on purpose after 30 s, and now show that it does not, and that a second question does. One demanded three of six in a regroup.
 The rest only set their scene that way, and now have the missing yeses, or wait out the 30 s.
+
+## What a tester found in it
+
+A tester (a model) broke it three ways on real processes: [returners who expelled without the lately dropped](bugs/returners-did-not-await-the-dropped.md), [noes that a recovery forgot](bugs/recovery-forgot-the-last-noes.md), and [a restart that awaited the long dead](bugs/restart-awaited-the-long-dead.md).

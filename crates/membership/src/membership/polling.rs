@@ -1,5 +1,6 @@
 //! How the people's answers travel, and how a member that has missed or forgotten some catches up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Signature, Time, wire};
@@ -80,9 +81,14 @@ impl Membership {
                 // The noes of a lost vote are repeated, and must not put it to whoever has come since.
                 // And only a knock says that a newcomer is still there.
                 let is_echo = admits || answer.is_some_and(|(yes, _)| !yes);
+                let named = (standing.view >= view.number)
+                    .then(|| standing.asking.electorate.asked.clone());
                 if (!is_echo || self.polls.knows(id))
                     && self.take_standing(now, view, &sender.0, question, standing)
                 {
+                    named.iter().for_each(|it| {
+                        self.name_the_absent(now, net, view, sender.1, question, it)
+                    });
                     self.hear_member(question, sender, answer);
                 }
             }
@@ -102,7 +108,7 @@ impl Membership {
                 }
             }
             PollWord::Still(standing) => {
-                if !admits && !is_done(question, view) {
+                if (!admits || self.polls.knows(id)) && !is_done(question, view) {
                     self.take_standing(now, view, &sender.0, question, standing);
                 }
             }
@@ -139,6 +145,33 @@ impl Membership {
     fn standing(&self, now: Time, view: &View, question: &Question) -> Standing {
         let left = self.polls.time_left(now, question.id, view);
         Standing { view: view.number, left, asking: self.polls.asking(question.id, view) }
+    }
+
+    /// Says whom a question awaits, if `member` has not `named` them all. It may have come since they dropped out,
+    /// and those who saw that may never answer.
+    fn name_the_absent(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        member: Incarnation,
+        question: &Question,
+        named: &BTreeSet<DeviceId>,
+    ) {
+        let (standing, seats) = (self.standing(now, view, question), view.seats.len());
+        let is_ours_to_say =
+            !question.upholds() && question.subject != self.me.0 && self.polls.is_open(question.id);
+        if !is_ours_to_say || standing.asking.electorate.asked.is_subset(named) {
+            return;
+        }
+        let message = Message::Poll(question.clone(), PollWord::Still(standing));
+        if seats <= FEW {
+            self.send_to_members(now, net, &message);
+        } else if self.holds_the_tally(view) || self.random.below(seats) < FEW {
+            let leader = self.others_in_touch().find(|it| it.device == view.leader);
+            let to = Vec::from_iter(leader.map(|it| it.voice).into_iter().chain([member]));
+            net.send(now, &to, Delivery::Reliable, &wire::encode(&message));
+        }
     }
 
     /// Opens a question on the word of `member`. One who has yet to learn of its seat cannot know how it stands.

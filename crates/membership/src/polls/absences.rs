@@ -42,11 +42,11 @@ impl Absences {
         self.newest = view.absent.iter().skip_while(|it| is_old(&it.device)).count();
     }
 
-    pub fn expire(&mut self, now: Time) {
+    pub fn expire(&mut self, now: Time, view: &View) {
         let before = self.began_at.len();
         self.began_at.retain(|_, at| now - *at < AWAITED_FOR);
         if self.began_at.len() < before {
-            self.awaited.retain(|it| self.began_at.contains_key(it));
+            self.follow(view);
         }
     }
 

@@ -1,12 +1,15 @@
 //! The votes to expel that this device has seen lost. Those who missed that may bring one to another branch, or
 //! to members who have restarted, so they outlast the branch and the run.
 
-use muster_base::Time;
+use std::collections::BTreeMap;
+
+use muster_base::{DeviceId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::Occasion;
 use crate::PollId;
 use crate::limits::MAX_POLLS;
+use crate::tuning::POLL_LIFE;
 
 /// What a record keeps for the sake of later votes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -14,30 +17,49 @@ pub(crate) struct Bygones {
     /// So many of the newest view's absentees, from the newest, may have only just dropped out.
     pub absentees: usize,
     pub lost: Vec<(PollId, Occasion)>,
+    /// Each subject of a vote that has lately failed, with one who said no.
+    pub noes: Vec<(DeviceId, DeviceId)>,
 }
 
-/// Oldest first, each with its time unless that was in an earlier run.
 #[derive(Default)]
-pub(super) struct Losses(Vec<((PollId, Occasion), Option<Time>)>);
+pub(super) struct Losses {
+    /// Oldest first, each with its time unless that was in an earlier run.
+    votes: Vec<((PollId, Occasion), Option<Time>)>,
+    /// See [`Bygones::noes`]. Each has the time of that failure, or of a restart since.
+    noes: BTreeMap<(DeviceId, DeviceId), Time>,
+}
 
 impl Losses {
     pub fn note(&mut self, vote: (PollId, Occasion), at: Option<Time>) {
         if self.find(vote).is_none() {
-            self.0.push((vote, at));
-            self.0.drain(..self.0.len().saturating_sub(MAX_POLLS));
+            self.votes.push((vote, at));
+            self.votes.drain(..self.votes.len().saturating_sub(MAX_POLLS));
         }
     }
 
     pub fn inherit(&mut self, earlier: &Self) {
-        earlier.0.iter().for_each(|(vote, at)| self.note(*vote, *at));
+        earlier.votes.iter().for_each(|(vote, at)| self.note(*vote, *at));
+        earlier.noes.iter().for_each(|(no, at)| self.note_no(*no, *at));
+    }
+
+    pub fn note_no(&mut self, no: (DeviceId, DeviceId), at: Time) {
+        self.noes.entry(no).and_modify(|it| *it = at.max(*it)).or_insert(at);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.noes.retain(|_, at| now - *at < POLL_LIFE);
+    }
+
+    pub fn noes(&self) -> impl Iterator<Item = &(DeviceId, DeviceId)> {
+        self.noes.keys()
     }
 
     /// When `vote` was lost, if it was.
     pub fn find(&self, vote: (PollId, Occasion)) -> Option<Option<Time>> {
-        self.0.iter().find(|it| it.0 == vote).map(|it| it.1)
+        self.votes.iter().find(|it| it.0 == vote).map(|it| it.1)
     }
 
     pub fn all(&self) -> Vec<(PollId, Occasion)> {
-        self.0.iter().map(|it| it.0).collect()
+        self.votes.iter().map(|it| it.0).collect()
     }
 }

@@ -75,11 +75,43 @@ fn and_one_about_the_bar_of_a_few() {
 
 #[test]
 fn whoever_has_said_no_counts_in_the_next_question_too() {
+    for restarts in [&[][..], &["1,4"], &["0,1,4"]] {
+        let mut call = call_of(5, 6);
+        move_to_expel(&mut call, 0, 4);
+        drop_two(call.vote("1", true).vote("2,3", false).advance(1_000)).advance(1_000);
+        restarts.iter().for_each(|peers| _ = call.restart(peers, "intact"));
+        move_to_expel(call.advance(60_000), 0, 4);
+        assert_eq!(bars(call.vote("1", true).advance(5_000), 0), 0, "after {restarts:?}");
+    }
+}
+
+#[test]
+fn a_restart_makes_no_vote_wait_for_those_who_have_long_gone() {
     let mut call = call_of(5, 6);
+    drop_two(&mut call).advance(45_000).restart("1", "intact").advance(4_000);
     move_to_expel(&mut call, 0, 4);
-    call.vote("1", true).vote("2,3", false).advance(1_000);
-    move_to_expel(drop_two(&mut call).advance(60_000), 0, 4);
-    assert_eq!(bars(call.vote("1", true).advance(5_000), 0), 0);
+    call.vote("1", true).within(2_000, |call| bars(call, 0) == 1);
+}
+
+/// Peers 3 to 5 are away as peer 2 is dropped. Of those who saw that, one is the subject and one never answers.
+#[test]
+fn returners_are_told_who_has_lately_dropped_out() {
+    for subject in [0, 1] {
+        let mut call = call_of(6, 6);
+        for sides in [
+            &["0-4", "5"][..],
+            &["0-3", "4", "5"],
+            &["0-2", "3", "4", "5"],
+            &["0,1", "2", "3", "4", "5"],
+        ] {
+            call.split(sides).becomes_call_of(sides[0], 5_000).advance(3_000);
+        }
+        call.split(&["0,1,3-5", "2"]).becomes_call_of("0,1,3-5", 10_000);
+        move_to_expel(&mut call, 3, subject);
+        call.vote("4,5", true).advance(8_000);
+        assert!(call.is_call_of("0,1,3-5"), "peer {subject} is out");
+        assert_eq!(polls(&mut call, 4)[0].needed, 4);
+    }
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# Three returners expelled with three yeses of six
+
+Area: membership. Status: fixed.
+
+**Found by** a tester (a model), with real processes, in [the new rule of votes](../whose-answers-count.md).
+
+**How it showed.** Three of six were out of range while a fourth was dropped. They came back, voted at once, and the subject was expelled.
+
+**Cause.** A device awaits only drops that it saw, and names them only with its answer. The one member who had seen this one never answered.
+
+**Fix.** A member who hears an answer that lacks one of its names says so: to all in a small call, and otherwise to the sender and the leader.
+
+**Test.** `returners_are_told_who_has_lately_dropped_out`.
+
+**Cost.** One message, only where members differ.
+
+**Not covered.** The subject's word is not taken, so its own sight of a drop protects it only if it leads. Yeses that all come within one round trip of the question can outrun the correction.
