@@ -53,11 +53,14 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A signer forgot the roll that was finished](overtaken-roll.md) | fixed |
 | [The question about a newcomer who had gone opened again for ever](question-that-never-closed.md) | fixed |
 | [Members disagreed on whether a question had ended](questions-with-no-one-end.md) | fixed |
+| [A recovery forgot who had said no to the last question](recovery-forgot-the-last-noes.md) | fixed |
 | [Asking again and again kept a leaver from its seat in a frozen call](rejoin-put-off.md) | fixed |
 | [A peer that took back a hang-up could spin for ever](rejoiner-signed-for-ever.md) | fixed |
+| [One restart made a vote wait for the long dead](restart-awaited-the-long-dead.md) | fixed |
 | [Restarts and outages decided votes](restarts-and-outages-decided-votes.md) | fixed |
 | [Somebody who heard the leader only through a third waited to rejoin](returner-deaf-to-the-leader.md) | fixed |
 | [Somebody who hung up and asked again threw away a seat that the call counted on](returner-threw-its-seat-away.md) | fixed |
+| [Three returners expelled with three yeses of six](returners-did-not-await-the-dropped.md) | fixed |
 | [A founder sent its second roll to each signer](roll-to-each-signer.md) | fixed |
 | [The end of one call hung up a saved one](saved-call-hung-up-unasked.md) | fixed |
 | [A mover was given a new seat three times a second, and never its key](seated-without-end.md) | fixed |
