@@ -12,8 +12,8 @@ use std::time::Duration;
 use muster_base::{DeviceId, Digest, Time, ms};
 use muster_org::{Channel, Credential, Grounds, Issuer, Notices, Out, Pass, Plan, Summary};
 
+pub(crate) use self::tips::{Pair, Tip, TipList};
 use self::tips::{Telling, Tips};
-pub(crate) use self::tips::{Tip, TipList};
 use crate::View;
 
 /// How long an excluded member has to hang up, or to show a new pass, before a leader asks for its drop.

@@ -132,6 +132,27 @@ fn a_guest_who_leads_a_call_of_mostly_guests_draws_a_ticket_that_card_holders_ac
 }
 
 #[test]
+fn a_guest_who_was_away_when_a_tip_was_withdrawn_does_not_keep_it() {
+    for_seeds(0..2, |seed| {
+        let mut site = Incident::by_hand_with(5, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        site.issue_cards("0-3", &[MED]).commission("0,3", &[]).show_lan("0-3", 0);
+        site.go_up("0-3").becomes_call_of("0-3", SOON);
+        let ticket = site.invite(0);
+        site.join("4", &ticket).becomes_call_of("0-4", SOON).advance(2_000);
+        site.make("2", "kill").becomes_call_of("0,1,3,4", 2 * SOON);
+        site.edit(3, PlanEdit::Revoke("K2".into()));
+        let notice = muster_lab::cards::notice(seed, 3);
+        site.advance(2_000).make("3", "kill");
+        site.becomes_call_of("0,1,4", 2 * SOON).operate(0, |it, _| it.take_notices([notice]));
+        site.advance(3_000);
+        site.split(&["0-3", "4"]).becomes_call_of("0,1", 2 * SOON);
+        assert!(site.edit(0, PlanEdit::Reinstate("K2".into())));
+        site.advance(2_000).heal().becomes_call_of("0,1,4", 4 * SOON);
+        site.restart("2", "intact").show_lan("2", 0).go_up("2").becomes_call_of("0-2,4", 4 * SOON);
+    });
+}
+
+#[test]
 fn guests_talk_again_to_whoever_is_moved_back() {
     for_seeds(0..4, |seed| {
         let mut site = among_guests(seed);

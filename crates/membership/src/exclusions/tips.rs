@@ -36,17 +36,31 @@ pub(crate) struct TipList {
     pub tips: Vec<Tip>,
 }
 
+/// A teller and a guest, for as long as both keep their seats. Only so long does the one correct what it has told the other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Pair([(DeviceId, Option<ViewNumber>); 2]);
+
+impl Pair {
+    pub fn of(view: &View, both: [DeviceId; 2]) -> Self {
+        Self(both.map(|it| (it, view.seat(&it).map(|seat| seat.since))))
+    }
+
+    fn lasts(self, view: &View) -> bool {
+        self == Self::of(view, self.0.map(|it| it.0))
+    }
+}
+
 /// The teller's part.
 #[derive(Default)]
 pub(crate) struct Telling {
     pub list: TipList,
     /// The list that each guest was last sent, and when unless it has answered.
-    sent: BTreeMap<Incarnation, (u32, Option<Time>)>,
+    sent: BTreeMap<Incarnation, (u32, Option<Time>, Pair)>,
 }
 
 /// The guest's: the last list of each teller, with the life that has sent it.
 #[derive(Default)]
-pub(crate) struct Tips(BTreeMap<DeviceId, (Incarnation, TipList)>);
+pub(crate) struct Tips(BTreeMap<DeviceId, ((Incarnation, Pair), TipList)>);
 
 impl Telling {
     /// Takes today's `tips`, and gives those of the `guests` who are to be sent the list now. Unless it `is_ours` to
@@ -55,21 +69,22 @@ impl Telling {
         &mut self,
         now: Time,
         tips: Vec<Tip>,
-        mut guests: Vec<(Incarnation, bool)>,
+        mut guests: Vec<(Incarnation, Pair, bool)>,
         is_ours: bool,
     ) -> Vec<Incarnation> {
         if self.list.tips != tips {
             self.list = TipList { number: self.list.number + 1, tips };
         }
-        self.sent.retain(|voice, _| guests.iter().any(|(it, _)| it == voice));
+        self.sent.retain(|voice, sent| guests.iter().any(|it| (it.0, it.1) == (*voice, sent.2)));
         let number = self.list.number;
-        guests.retain(|(voice, is_in_touch)| match self.sent.get(voice) {
+        guests.retain(|(voice, _, is_in_touch)| match self.sent.get(voice) {
             _ if !is_in_touch => false,
-            Some((sent, at)) => *sent != number || at.is_some_and(|at| now - at >= REPEAT),
+            Some((sent, at, _)) => *sent != number || at.is_some_and(|at| now - at >= REPEAT),
             None => is_ours && !self.list.tips.is_empty(),
         });
-        self.sent.extend(guests.iter().map(|(voice, _)| (*voice, (number, Some(now)))));
-        guests.into_iter().map(|(voice, _)| voice).collect()
+        self.sent
+            .extend(guests.iter().map(|(voice, pair, _)| (*voice, (number, Some(now), *pair))));
+        guests.into_iter().map(|(voice, ..)| voice).collect()
     }
 
     pub fn handle_receipt(&mut self, from: Incarnation, number: u32) {
@@ -83,14 +98,16 @@ impl Tips {
         &mut self,
         view: &View,
         (teller, voice): Holder,
+        me: DeviceId,
         mut list: TipList,
         is_believed: bool,
     ) {
-        let (from, held) = self.0.entry(teller).or_insert((voice, TipList::default()));
-        if *from != voice || held.number < list.number {
+        let source = (voice, Pair::of(view, [teller, me]));
+        let (from, held) = self.0.entry(teller).or_insert((source, TipList::default()));
+        if from.0 != voice || held.number <= list.number {
             list.tips.retain(|it| it.device != teller && (is_believed || held.tips.contains(it)));
             list.tips.truncate(2 * crate::MAX_MEMBERS);
-            (*from, *held) = (voice, list);
+            (*from, *held) = (source, list);
         }
         let is_listed = |it: &DeviceId| view.seat(it).is_some() || view.absentee(it).is_some();
         self.0.retain(|teller, (_, list)| {
@@ -100,13 +117,13 @@ impl Tips {
 
     /// The tip that keeps `device` out of `view`. One who is out gets no other seat while its teller is there to say otherwise.
     pub fn about(&self, view: &View, device: &DeviceId) -> Option<&Tip> {
-        self.0.iter().find_map(|(teller, (_, list))| {
+        self.0.iter().find_map(|(_, ((_, pair), list))| {
             let tip = list.tips.iter().find(|it| it.device == *device)?;
             let is_that_seat = match view.seat(device) {
                 Some(seat) => Some(seat.since) == tip.since,
                 None => view.dropped(device) || tip.out.is_some(),
             };
-            (is_that_seat || tip.out.is_some() && view.seat(teller).is_some()).then_some(tip)
+            (is_that_seat || tip.out.is_some() && pair.lasts(view)).then_some(tip)
         })
     }
 
@@ -124,7 +141,7 @@ impl Tips {
     pub fn refuse(&self, view: &View, device: &DeviceId, pass: Option<&Pass>) -> bool {
         let is_new =
             |it: &Pass| Line::of_pass(it.given_by()).links() != view.lines.of(device.into());
-        let tellers = self.0.iter().filter(|(teller, _)| view.seat(teller).is_some());
+        let tellers = self.0.iter().filter(|(_, ((_, pair), _))| pair.lasts(view));
         let mut tips = tellers.flat_map(|(_, (_, list))| &list.tips);
         tips.any(|it| it.device == *device && (it.out.is_some() || !pass.is_some_and(is_new)))
     }

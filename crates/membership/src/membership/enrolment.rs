@@ -25,7 +25,7 @@ use self::sharing::Sharing;
 use self::twin::Twin;
 use self::warning::Warnings;
 use super::Membership;
-use crate::exclusions::{Exclusions, Setting, Tip, TipList};
+use crate::exclusions::{Exclusions, Pair, Setting, Tip, TipList};
 use crate::message::Message;
 use crate::papers::{Acquaintances, PAGE_BYTES, Papers, Showing};
 use crate::record::{Callsigns, RecordItem};
@@ -124,7 +124,9 @@ impl Membership {
         let others = self.presence.seats().iter().filter(|seat| seat.device != self.me.0);
         let guests =
             others.filter(|seat| !self.has_card(&seat.device) && !self.shuts_out(&seat.device));
-        let guests = guests.map(|seat| (seat.voice, seat.in_touch)).collect();
+        let guests = guests
+            .map(|seat| (seat.voice, Pair::of(view, [self.me.0, seat.device]), seat.in_touch))
+            .collect();
         let seniors = self.presence.seats().iter().take_while(|seat| seat.device != self.me.0);
         let tells = |it: &&crate::presence::Reach| {
             it.in_touch && self.has_card(&it.device) && !self.shuts_out(&it.device)
@@ -141,7 +143,7 @@ impl Membership {
             return;
         };
         let (number, is_believed) = (list.number, !self.shuts_out(&teller.0));
-        self.enrolment.exclusions.tips.take(&view, teller, list, is_believed);
+        self.enrolment.exclusions.tips.take(&view, teller, self.me.0, list, is_believed);
         self.stirred = true;
         self.send(now, net, teller.1, Message::Papers(Papers::Tipped(number)));
     }
