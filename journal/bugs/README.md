@@ -187,6 +187,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A channel's gate sent back more than it was sent](gate-amplifies.md) | fixed |
 | [A good ticket was refused while its issuer stalled](good-ticket-called-unproven.md) | fixed |
 | [A guest shut out another guest, by bars whose dates it had lost](guest-judged-by-undated-bars.md) | fixed |
+| [A guest kept a tip that had been withdrawn](guest-keeps-a-withdrawn-tip.md) | fixed |
 | [Guests knew only of the revoked devices that their call listed](guests-knew-only-of-listed-devices.md) | fixed |
 | [The expelled's guests heard, once their line was broken](guests-line-was-lost.md) | fixed |
 | [A guest's junk displaced what was under way](guests-rolls.md) | fixed |
