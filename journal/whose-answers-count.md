@@ -25,7 +25,7 @@ That is possible 30 s into the outage, as soon as the old rule carried the vote 
 | Put the list into the view, or sign it with the question | Members who ask at once would ask different questions, and each question would cost a rekey |
 
 **A wrong guess.** At first a mover counted all of its old list as lately dropped, wherever it went. One person who walked from a dead call into a call of two then made a ban need three yeses, and `a_cut_off_member_who_holds_a_bar_follows_and_is_heard_once_the_people_have_answered` failed.
-A new question now awaits only those whom its own view lists as dropped.
+A mover now brings only those whom its old branch had really dropped, or whom the new one lists as dropped. At first it brought only the second kind, and a tester (a model) had four of nine expel just after a merge (`a_merge_does_not_forget_who_has_just_dropped_out_of_either_call`).
 
 **What is left.**
 - A question about another branch's ban is put by devices, again and again. So it awaits the dropped for 30 s, and the noes for as long as it is open. One about a revoked card awaits nobody.

@@ -12,6 +12,8 @@ Area: membership. Status: fixed.
 
 **Test.** `returners_are_told_who_has_lately_dropped_out`.
 
+The same tester had a large call forget a no that had hung up, which only its silent leader held. The same word mends that (`so_it_does_in_a_large_call`), once each yes is next repeated: for up to 1.5 s a yes may think that it has carried.
+
 **Cost.** One message, only where members differ.
 
 **Not covered.** The subject's word is not taken, so its own sight of a drop protects it only if it leads. Yeses that all come within one round trip of the question can outrun the correction.

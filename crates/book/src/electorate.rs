@@ -53,6 +53,11 @@ impl<D: Ord + Copy> Electorate<D> {
         self.asked.extend(other.asked);
     }
 
+    /// Whether a [`Self::merge`] of `other` would add nothing.
+    pub fn has_all_of(&self, other: &Self) -> bool {
+        other.noes.is_subset(&self.noes) && other.asked.is_subset(&self.asked)
+    }
+
     /// With only the names that pass `test`.
     pub fn only(&self, test: impl Fn(&D) -> bool) -> Self {
         let only = |names: &BTreeSet<D>| names.iter().copied().filter(&test).collect();

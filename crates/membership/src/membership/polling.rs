@@ -1,9 +1,9 @@
 //! How the people's answers travel, and how a member that has missed or forgotten some catches up.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Signature, Time, wire};
+use muster_book::Electorate;
 use muster_consensus::{Mandate, Question};
 use muster_keys::Holder;
 use muster_net::{Delivery, Net};
@@ -81,8 +81,8 @@ impl Membership {
                 // The noes of a lost vote are repeated, and must not put it to whoever has come since.
                 // And only a knock says that a newcomer is still there.
                 let is_echo = admits || answer.is_some_and(|(yes, _)| !yes);
-                let named = (standing.view >= view.number)
-                    .then(|| standing.asking.electorate.asked.clone());
+                let named =
+                    (standing.view >= view.number).then(|| standing.asking.electorate.clone());
                 if (!is_echo || self.polls.knows(id))
                     && self.take_standing(now, view, &sender.0, question, standing)
                 {
@@ -156,12 +156,12 @@ impl Membership {
         view: &View,
         member: Incarnation,
         question: &Question,
-        named: &BTreeSet<DeviceId>,
+        named: &Electorate<DeviceId>,
     ) {
         let (standing, seats) = (self.standing(now, view, question), view.seats.len());
         let is_ours_to_say =
             !question.upholds() && question.subject != self.me.0 && self.polls.is_open(question.id);
-        if !is_ours_to_say || standing.asking.electorate.asked.is_subset(named) {
+        if !is_ours_to_say || named.has_all_of(&standing.asking.electorate) {
             return;
         }
         let message = Message::Poll(question.clone(), PollWord::Still(standing));

@@ -25,16 +25,17 @@ impl Absences {
         self.began_at.extend(devices.map(|it| (it, now)));
     }
 
-    /// Takes over those of the branch that we come from.
-    pub fn inherit(&mut self, earlier: &Self) {
-        for (device, at) in &earlier.began_at {
+    /// Takes over those of the branch that we come from: whom that awaits, and whoever else `is_ours`.
+    pub fn inherit(&mut self, earlier: &Self, is_ours: impl Fn(&DeviceId) -> bool) {
+        let comes = |it: &DeviceId| earlier.awaited.contains(it) || is_ours(it);
+        for (device, at) in earlier.began_at.iter().filter(|it| comes(it.0)) {
             self.began_at.entry(*device).and_modify(|it| *it = (*it).max(*at)).or_insert(*at);
         }
     }
 
     /// A rump does not await those whom it has left behind, since what it decides does not bind them.
     pub fn follow(&mut self, view: &View) {
-        self.began_at.retain(|it, _| view.dropped(it));
+        self.began_at.retain(|it, _| whereabouts(view, it) == Whereabouts::Away);
         let sat_here = |it: &DeviceId| view.absentee(it).is_some_and(|it| it.since.0 > 0);
         let awaited = self.began_at.keys().filter(|it| view.course.rump.lacks == 0 || sat_here(it));
         self.awaited = awaited.copied().collect();

@@ -142,6 +142,36 @@ fn a_no_outlasts_a_hang_up() {
     call.vote("4", true).becomes_call_of("0-2,4", 3_000);
 }
 
+/// Only the leader is sure to have had the no, and it gives no answer.
+#[test]
+fn so_it_does_in_a_large_call() {
+    let mut call = Incident::by_hand(34);
+    let ticket = call.fall_silent().start(0, false);
+    call.join("1-33", &ticket)
+        .within(10_000, |call| (0..34).all(|it| call.members(it).len() == 34));
+    move_to_expel(call.advance(2_000), 1, 33);
+    call.vote("2-17", true).advance(2_000).vote("32", false).advance(200);
+    call.command(32, Peer::leave).unwrap();
+    assert_eq!(polls(call.advance(5_000), 1)[0].needed, 18);
+    assert_eq!(bars(call.restart("0", "intact").advance(10_000), 1), 0);
+}
+
+/// Blackouts decide which of the two calls stays.
+#[test]
+fn a_merge_does_not_forget_who_has_just_dropped_out_of_either_call() {
+    for blackouts in ["0-3", "4-8"] {
+        let mut call = Incident::by_hand(9);
+        call.issue_cards("0-8", &["MED"]).show_lan("0-8", 0).split(&["0-3", "4-8"]);
+        for team in ["0-3", "4-8"] {
+            call.join_channel(team, "MED", Opening::WithCompany).becomes_call_of(team, 5_000);
+        }
+        rank_last(&mut call, blackouts).show_lan("0-8", 0).split(&["0-3", "4-6", "7,8"]);
+        call.becomes_call_of("4-6", 5_000).split(&["0-6", "7,8"]).becomes_call_of("0-6", 20_000);
+        move_to_expel(call.advance(1_000), 0, 6);
+        assert_eq!(bars(call.vote("1,4,5", true).advance(5_000), 0), 0, "after {blackouts}");
+    }
+}
+
 #[test]
 fn three_yeses_of_six_do_not_carry_in_a_regroup() {
     let mut call = call_of(6, 6);
