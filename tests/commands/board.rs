@@ -10,12 +10,12 @@ use serde_json::{Value, json};
 use crate::support::{Device, authority, enrolled, eventually};
 
 /// Waits until the first row passes the `test`, and gives that.
-fn first(post: &Device, test: impl Fn(&Value) -> bool) -> Value {
+pub fn first(post: &Device, test: impl Fn(&Value) -> bool) -> Value {
     eventually(|| Some(post.ask(&["board"])["teams"][0].take()).filter(&test))
 }
 
 /// A card that may watch, and has no channel. MED has so many `cards`.
-fn post(cards: usize) -> Device {
+pub fn post(cards: usize) -> Device {
     let (post, name) = (Device::new("Post"), "Post".parse().unwrap());
     let card =
         authority().card(&Person { name, callsign: "P1".parse().unwrap(), channels: vec![] }, 0);

@@ -20,6 +20,7 @@ mod messages;
 mod microphone;
 mod networks;
 mod notes;
+mod open;
 mod orders;
 mod organisation;
 mod page;

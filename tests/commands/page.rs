@@ -41,7 +41,7 @@ impl Page {
         self.open("scene")
     }
 
-    fn open(&self, path: &str) -> WebSocket<TcpStream> {
+    pub fn open(&self, path: &str) -> WebSocket<TcpStream> {
         let request =
             ClientRequestBuilder::new(format!("ws://{}/{path}", self.host).parse().unwrap())
                 .with_header("Origin", format!("http://{}", self.host))

@@ -29,8 +29,9 @@ fn a_mark_needs_its_line() {
 #[test]
 fn each_line_has_a_directed_test() {
     let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let code: String =
-        ["checks", "crates", "src", "tests"].map(|it| code_in(&root.join(it))).concat();
+    let code: String = ["checks", "crates", "src", "tests", "web/tests"]
+        .map(|it| code_in(&root.join(it)))
+        .concat();
     for title in titles() {
         let quoted = format!("\"{title}\"");
         let is_directed = |(at, _)| !code[..at].trim_end().ends_with("may_show(");
@@ -41,7 +42,7 @@ fn each_line_has_a_directed_test() {
 fn code_in(path: &std::path::Path) -> String {
     if path.is_dir() {
         path.read_dir().unwrap().map(|entry| code_in(&entry.unwrap().path())).collect()
-    } else if path.extension().is_some_and(|it| it == "rs" || it == "py") {
+    } else if path.extension().is_some_and(|it| it == "rs" || it == "py" || it == "js") {
         std::fs::read_to_string(path).unwrap()
     } else {
         String::new()

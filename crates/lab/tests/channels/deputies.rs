@@ -442,3 +442,14 @@ fn those_shifts_notice_a_count_that_leaves_out_the_moved() {
     let failures = (0..200).flat_map(|seed| play(WITH_ORDERS + seed, options).failures);
     assert!(failures.into_iter().any(|(_, it)| it.detail.contains("is complete on")));
 }
+
+#[test]
+fn guests_who_are_left_alone_keep_the_excluded_out() {
+    let mut site = among_guests(0);
+    site.assign(0, "1", &[], &[MED]).becomes_call_of("0,2-4", 2 * SOON).advance(SOON);
+    site.command(0, muster_node::Peer::leave).unwrap();
+    site.advance(SOON).make("0", "kill").advance(4 * SOON);
+    muster_known::issue("Guests alone let the excluded in", "it hears", || {
+        assert!(!site.hears(1, 2), "it hears them");
+    });
+}

@@ -67,3 +67,29 @@ fn nobody_is_dropped_once_multicast_has_returned() {
         }
     });
 }
+
+/// Nearly every seed of the scenario shows a wait that is too long, and none may be unsafe.
+fn is_known_to_stick(name: &str) {
+    use muster_lab::report::Promise::{Progress, Time};
+    let seeds = (1..=3).flat_map(|seed| crate::play(crate::load(name, Some(seed))).violations);
+    let broken = Vec::from_iter(seeds.map(|it| it.promise));
+    assert!(broken.iter().all(|it| [Progress, Time].contains(it)), "{broken:?}");
+    muster_known::issue("Calls stay stuck or apart", "waits too long", || {
+        assert!(!broken.contains(&Progress), "somebody waits too long");
+    });
+}
+
+#[test]
+fn votes_ahead_forbid_no_recovery() {
+    is_known_to_stick("recovery_refused_by_the_margin");
+}
+
+#[test]
+fn a_card_holder_whom_nobody_has_a_chain_for_asks_again_at_once() {
+    is_known_to_stick("unproven_rests_ten_seconds");
+}
+
+#[test]
+fn a_leaver_beside_only_the_revoked_can_come_back() {
+    is_known_to_stick("rejoin_beside_the_revoked");
+}

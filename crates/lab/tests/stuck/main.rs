@@ -4,6 +4,7 @@
 
 mod disks;
 mod layouts;
+mod left_out;
 mod merges;
 mod newcomers;
 mod open;

@@ -28,6 +28,10 @@ pub struct Lan {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The longest datagram that passes from one to another, where there is a limit.
     pub widths: BTreeMap<(usize, usize), usize>,
+    /// The milliseconds that all datagrams to and from a device take besides.
+    pub far: BTreeMap<usize, u32>,
+    /// Those who do not talk.
+    pub silent: BTreeSet<usize>,
     /// Sender, receiver and bytes of all that was sent.
     pub sent: Vec<(usize, usize, Vec<u8>)>,
     flying: BTreeMap<(Time, usize), usize>,
@@ -87,6 +91,8 @@ impl Lan {
             ports: BTreeMap::new(),
             cuts: BTreeSet::new(),
             widths: BTreeMap::new(),
+            far: BTreeMap::new(),
+            silent: BTreeSet::new(),
             sent: Vec::new(),
             flying: BTreeMap::new(),
             random: Random::from_seed([seed; 32]),
@@ -230,7 +236,8 @@ impl Lan {
             && !self.cuts.contains(&(from, to))
             && self.random.below(100) >= self.loss
         {
-            let delay = TICK * (25 + self.random.below(11) as u32);
+            let far: u32 = [from, to].iter().filter_map(|it| self.far.get(it)).sum();
+            let delay = TICK * (25 + far + self.random.below(11) as u32);
             self.flying.insert((self.now + delay, self.sent.len()), to);
         }
         self.sent.push((from, to, bytes));
@@ -268,8 +275,7 @@ impl Lan {
             if self.devices[who].peer.poll_timeout().is_some_and(|due| due <= now) {
                 self.act(who, Peer::handle_timeout);
             }
-            for branch_id in ticks
-                .is_multiple_of(FRAME_TICKS)
+            for branch_id in (ticks.is_multiple_of(FRAME_TICKS) && !self.silent.contains(&who))
                 .then(|| self.branch_ids(who))
                 .into_iter()
                 .flatten()

@@ -13,6 +13,8 @@ struct Device {
     /// The ports that TCP reaches, and how many more datagrams UDP passes.
     ports: Vec<u16>,
     udp: usize,
+    /// One of the ports, at which another organisation's carrier answers.
+    foreign: Option<u16>,
     /// Whether hails are all that it passes.
     only_hails: bool,
     open: BTreeMap<DialId, u16>,
@@ -34,8 +36,8 @@ impl Device {
             &[Interface { name: "eth0".into(), ip, mask, index: 1, shared: true }],
         );
         let (fallback, ports) = (Fallback::new(random()), ports.to_vec());
-        let (only_hails, open, dials, moves) = Default::default();
-        Self { fallback, trials, now, ports, udp, only_hails, open, dials, moves }
+        let (foreign, only_hails, open, dials, moves) = Default::default();
+        Self { fallback, trials, now, ports, udp, foreign, only_hails, open, dials, moves }
     }
 
     fn port(&self) -> Option<u16> {
@@ -46,7 +48,8 @@ impl Device {
         for _ in 0..millis / 150 {
             self.now = self.now + ROUND;
             let by_udp = self.udp > 0 && !self.only_hails;
-            let works = self.port().map_or(by_udp, |port| self.ports.contains(&port));
+            let carries = |port| self.ports.contains(&port) && self.foreign != Some(port);
+            let works = self.port().map_or(by_udp, carries);
             let silent = Vec::from_iter((!works).then(carrier));
             self.fallback.handle_round(self.now, &silent, &self.trials, |_| self.udp > 0);
             while let Some(step) = self.fallback.poll_step() {
@@ -167,4 +170,14 @@ fn on_a_slow_path_the_return_waits_for_a_lull() {
     }
     device.run(3_600);
     assert_eq!(device.port(), None);
+}
+
+#[test]
+fn the_carriers_own_port_is_taken_if_another_has_443() {
+    let mut device = Device::new(&[443, 7_460], 0);
+    device.foreign = Some(443);
+    device.run(60_000);
+    muster_known::issue("A carrier can be missed", "another port", || {
+        assert_eq!(device.port(), Some(7_460), "another port");
+    });
 }
