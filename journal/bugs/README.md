@@ -89,6 +89,8 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | --- | --- |
 | [A line of six stays in two calls](a-line-stays-apart.md) | open |
 | [A returner has missed a closing, and then a merge](closings-and-then-a-merge.md) | open |
+| [An open ticket leads nowhere once its giver has gone](good-ticket-leads-nowhere.md) | open |
+| [A guest, a walker, a recorder and a spare are left out](left-out-in-reach.md) | open |
 | [Not changed: a regrouper beside a relative that has cancelled its tickets needs a new one](regrouper-needs-a-ticket.md) | open |
 | [Three calls that merge at once could leave somebody out](three-calls-merge-at-once.md) | partly fixed |
 | [A few decided for all at a merge](a-few-decided-for-all-at-a-merge.md) | fixed |
@@ -158,6 +160,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [Guests who are left alone let the excluded back in](guests-alone-let-the-excluded-in.md) | open |
 | [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
 | [Half of a call fetched the rest past their own bar](half-fetched-the-rest-past-a-bar.md) | partly fixed |
 | [`call --ask` printed a ticket that let anybody in](ask-dropped-after-a-crash.md) | fixed |
@@ -251,6 +254,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A quiet call of 81 without multicast fills its radio (open)](quiet-call-fills-a-radio.md) | open |
 | [A pair on slow links loses over 500 ms when its relay goes (open)](relay-that-goes.md) | open |
 | [Open: a listener who lacks the key is slow to ask for it](repair-that-nothing-opens.md) | open |
+| [`--uplink-kbit` does not bind all traffic, and can keep a channel shut](stated-uplink-is-not-kept.md) | open |
 | [Open: a change of the list costs audio behind a slow backhaul](voice-behind-bulk-on-a-backhaul.md) | open |
 | [A queue at a backhaul passed for a cut](backhaul-queue-passes-for-a-cut.md) | partly fixed |
 | [Talkers sent everything twice through a full backhaul](bad-link-keeps-a-backhaul-full.md) | partly fixed |
@@ -305,6 +309,8 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [A carrier that is in reach is not used](carrier-is-missed.md) | open |
+| [Over a satellite a healthy carrier is taken for dead](long-path-loses-its-carrier.md) | open |
 | [The doctor reported loss where there was none](doctor-invented-loss.md) | fixed |
 | [`doctor` passed a peer that reached nobody, or that hung](doctor-passes-a-lost-peer.md) | fixed |
 | [An empty `MUSTER_VIA` stopped the peer](empty-via.md) | fixed |
@@ -330,6 +336,8 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [A muted channel sounds the tone of a text](muted-channel-sounds-texts.md) | open |
+| [A pipe stays late after a stall of over a minute](pipe-stays-late.md) | open |
 | [A plain sound card's microphone was never started](capture-never-started.md) | fixed |
 | [The first 2 s after a replug were played to nobody](first-words-after-a-replug.md) | fixed |
 | [`Peer::speak` took a frame that it could not send](frame-too-long.md) | fixed |
@@ -364,6 +372,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [An order that all have acknowledged is never complete](count-stays-short.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
@@ -460,6 +469,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [Guests alone are not found](guests-alone-are-not-found.md) | open |
+| [A ring by name misses its person, or takes the nearer of two](ring-by-name-goes-wrong.md) | open |
 | [A restored office let a revoked device in](office-ignored-its-own-register.md) | partly fixed |
 | [Another organisation's channel passed for the card's own](another-organisations-channel.md) | fixed |
 | [A channel heard what was meant for a caller](answer-heard-by-a-channel.md) | fixed |
@@ -528,6 +538,11 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [A row of the board counts the wrong people](board-miscounts.md) | open |
+| [Cards push what is urgent off a small screen](cards-hide-what-is-urgent.md) | open |
+| [Three commands end with the wrong status, or no event](statuses-that-mislead.md) | open |
+| [One `talk` takes away the limit of another](talk-loses-its-limit.md) | open |
+| [Words on the page that are not so](untrue-words-on-the-page.md) | open |
 | [An alert on the board made no sound, and a search hid it](board-alert-was-out-of-sight.md) | partly fixed |
 | [A box cut a list of channels, and made a new one of the stump](a-box-cut-a-list-of-channels.md) | fixed |
 | [Regroup moved the talk button to another channel](acted-before-the-events.md) | fixed |
@@ -599,6 +614,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [Two peers on bare pipes loop through radios that amplify](bare-pipes-loop.md) | open |
+| [Handsets do not start, do not reach their carrier, or freeze a call as they stop](handsets-stay-away.md) | open |
 | [A recorder whose recording had ended early exited with 0](broken-recording-exited-well.md) | fixed |
 | [On Windows, left Ctrl opened the microphone when right Ctrl was the talk key](either-ctrl-talks.md) | fixed |
 | [After a crash a gateway played its earlier channel into the radio](gateway-aired-its-old-channel.md) | fixed |
@@ -648,6 +664,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [`ics309` is quadratic in the number of logs](ics309-is-quadratic.md) | open |
 | [One log can be partial](one-log-can-be-partial.md) | open |
 | [An alert that was raised in no call was never logged](alert-in-no-call-unlogged.md) | fixed |
 | [The log named people who were never asked](approved-unasked.md) | fixed |
