@@ -102,13 +102,17 @@ Twenty rounds of orders with kills, cuts and old disks held, twelve of them begu
 
 ## The last fixes: votes, guests and CAP
 
-All of its finds are in what this release added, or are gaps in it.
+An open vote through a merge and a blackout, cancels of tickets given elsewhere, and a revoked host's guests each held in one run. It made no wrong person hear. **Its seven finds came with the fixes, or were gaps in them.** No tester has tried what mended them.
 
 | Find | Now |
 | --- | --- |
-| Two of five, or three of six, can still expel, and a restart makes a vote wait for the long dead (three) | [Mended](whose-answers-count.md#what-a-tester-found-in-it), but for yeses that all come within one round trip |
+| Too few expel: after a no hangs up in a large call, among returners, after a recovery, and after a merge (four) | [Mended](whose-answers-count.md#what-a-tester-found-in-it). By reading, yeses within one round trip can still outrun word of a drop, and in a large call the subject can be shut out for 1.5 s |
+| A restart makes a vote wait for the long dead | [Mended](bugs/restart-awaited-the-long-dead.md) |
 | A guest goes on shutting out a device whose revocation was undone | [Mended](bugs/guest-keeps-a-withdrawn-tip.md) |
 | A late CAP Update ends nothing | [Mended](bugs/late-update-ended-nothing.md) |
+
+**Leads,** each seen once. With `--ask`, a newcomer who knocked just after a drop still waited 45 s later, though the only member had said yes. To expel again sheds noes that hung up 2 s before. After a recovery the absent are shown by their ids.
+The board, the page, cancels after a move, `say` and missed rings were not tried after their fixes.
 
 ## Earlier testers' finds that stay open
 

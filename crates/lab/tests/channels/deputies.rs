@@ -449,7 +449,7 @@ fn guests_who_are_left_alone_keep_the_excluded_out() {
     site.assign(0, "1", &[], &[MED]).becomes_call_of("0,2-4", 2 * SOON).advance(SOON);
     site.command(0, muster_node::Peer::leave).unwrap();
     site.advance(SOON).make("0", "kill").advance(4 * SOON);
-    muster_known::issue("Guests alone let the excluded in", "it hears", || {
-        assert!(!site.hears(1, 2), "it hears them");
+    muster_known::issue("Guests alone let the excluded in", "a seat", || {
+        assert!(!site.members(2).contains(&1), "it has a seat");
     });
 }
