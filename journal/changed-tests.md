@@ -1348,3 +1348,30 @@ Another model, which wrote none of the product or of these tests, read the rest 
 | *With Texts open* waits for each scroll | **Stricter:** a text in sight must now become read. The test sends the scroll's event itself, so it no longer has a scene come between the two |
 | Waits in eight browser tests | **As strict** in what they assert. Three moments are no longer tested: a second Space within a frame of the first, End shift before the settings' socket is back, and a wrong headline after a ring's answer that mends itself |
 | `5dff0215`, a unit test closes its store before it replaces the file | **As strict.** No assertion changed, and what follows reads the folder afresh |
+
+## The changes for 0.9.0
+
+A model read every test, story and rule of the checker that was changed since `53cce0b4`, but for those of the plan, which it had written. It ran only what the last column names. It ran no browser test and no story of `checks/`.
+
+| Change | Verdict | Run |
+| --- | --- | --- |
+| First bytes, tickets and the home's version, in about forty tests | **As strict.** No test still looks for a first byte of version 7, and so for nothing | |
+| Sixteen tests and two stories give more yeses, or wait out the dropped, before an expulsion | **Rightly outdated:** no outage makes fewer yeses do. Those of outages now also demand that nothing carries unasked | |
+| The checker blames only those who sat in a call once the bar existed | **Wider,** for signers of a recovery alone. Its new story has both sides | A regroup that forgets its bars is still caught. No sabotage reaches the widened branch itself |
+| An order and a notice of one instant are told apart by their places | **Wider by one instant,** and rightly | With orders given to the shut out, one that is written 5 ms after the notice is caught |
+| Leavers are judged by their own hang-ups | **Stricter** on who may read: from 3 s after the hang-up, and no longer after its record. **Wider** on who is owed: a reader who was not beside the author for 3 s may be named instead | With stays ignored, a leaver who opens a dead spot's text is caught in a directed scenario. With only the striking of leavers off, 17 of 40 seeds fail `progress`, against 1. Six seeds of the search did not show the first |
+| An alert may be handed on outside its view | **A new rule** for a new way: never a text, and never to the known barred | |
+| The deputies' rules keep out lapsed walk-ins, and whom a revoked deputy had revoked | **Stricter.** But they blame only a speaker who holds the enrolment, so they excuse a leak through one who does not | With lapses ignored, 4 of 40 seeds fail `secrecy` |
+| Counts go by name: cards, the lab's recorder, the fleet's sheets, a cancel counted apart, a story's base | **As strict,** and the story is stricter. A channel that the lab does not know is now skipped, where it was a panic | Counts without the plan are caught |
+| Three marks of notes and one of a frozen call are gone | **Stricter.** The test that a sleeper is *named or reached* went, since it must now be reached | |
+| A void deputy's revocation binds; a card with rights is one paper; two statuses are refused; a CAP Cancel names its chain; a search keeps the red row; *Pair again* asks | **Rightly outdated,** each by its fix | |
+| Paging of notices may repeat three | **Wider by three notices.** The union must still be exact | |
+| A board's unit test lost its assertion that an old summary with an alert is red | **Moved,** by its author's word, to the tests of alerts | |
+
+**Marks of one seed.** Each scenario was played on seeds 7301 to 7500, with `53cce0b4` and with that day's main and the mend for a member's stale seat.
+
+| Scenario | Fails before | Fails after | Verdict |
+| --- | --- | --- | --- |
+| `lab_dropped_follow_a_closing` | 6 | 5 | **Accepted.** Only `time`. The parent has that gap, and [a mend was tried](bugs/false-cap-at-the-only-bridge.md) |
+| `left_call_gains_a_companion` | 27 beyond its marks, none on safety | 41, and 11 on `integrity` | **Refused as it stood.** In those that were read, such as 7329, peer 1's text counts "0 of 8" within a second of its writing, where the checker expects 10. That was not traced, and safety is never marked. "Beyond its marks" is by a script that only approximates them |
+| `dishes` | | | Not checked: 200 seeds take hours |
