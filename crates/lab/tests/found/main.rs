@@ -14,11 +14,11 @@ use crate::marks::Mark;
 
 /// One test for each name. After a colon come its [`marks`].
 macro_rules! found {
-    ($($name:ident $(: $($kind:ident($title:expr, [$($symptom:ident),+], $during:expr) $(up to $ms:literal)?),+)?;)*) => {$(
+    ($($name:ident $(: $($kind:ident($title:expr, [$($symptom:ident),+], $during:expr) $(up to $ms:literal)? $(on seed $seed:literal)?),+)?;)*) => {$(
         #[test]
         fn $name() {
             crate::holds_on_nine_seeds(stringify!($name), &[$($(
-                crate::marks::$kind($title, &[$(crate::marks::Symptom::$symptom),+], $during)$(.up_to($ms))?
+                crate::marks::$kind($title, &[$(crate::marks::Symptom::$symptom),+], $during)$(.up_to($ms))?$(.on_seed($seed))?
             ),+)?]);
         }
     )*};
@@ -49,7 +49,9 @@ fn holds_on_nine_seeds(name: &str, marks: &[Mark]) {
     let faults: Vec<_> = (seeds.into_par_iter())
         .filter_map(|seed| {
             let report = play(load(name, Some(seed)));
-            Some(format!("seed {seed}: {}\n{report}", fault(&report, marks)?))
+            let marks = marks.iter().filter(|it| it.seed.is_none_or(|it| it == seed));
+            let marks = Vec::from_iter(marks.cloned());
+            Some(format!("seed {seed}: {}\n{report}", fault(&report, &marks)?))
         })
         .collect();
     assert!(faults.is_empty(), "{}", faults.join("\n"));

@@ -1,13 +1,15 @@
 //! What a scenario is excused while its bug is open.
 //!
 //! A seed pins luck, not a fault: one more packet anywhere changes every later loss. So a mark
-//! names the violation and the stretch of the scenario in which it comes, and no seed.
+//! names the violation and the stretch of the scenario in which it comes, and no seed. Only an older
+//! fault that the fix of a worse one has dealt to a pinned seed is bound to that seed.
 
 use std::ops::RangeInclusive;
 
 use muster_lab::report::{Promise, Violation};
 
 /// The violations by which one of the known issues shows.
+#[derive(Clone)]
 pub struct Mark {
     pub title: &'static str,
     /// Every seed must show it. Only the end of such a mark proves a fix.
@@ -17,6 +19,8 @@ pub struct Mark {
     during_s: RangeInclusive<f64>,
     /// The most speech that one gap may cost, if that is bounded.
     most_ms: Option<u32>,
+    /// It holds for this seed alone.
+    pub seed: Option<u64>,
 }
 
 /// A way to break `time` or `progress`. No other promise can be excused.
@@ -41,7 +45,7 @@ pub fn shows(
     symptoms: &'static [Symptom],
     during_s: RangeInclusive<f64>,
 ) -> Mark {
-    Mark { title, is_directed: true, symptoms, during_s, most_ms: None }
+    Mark { title, is_directed: true, symptoms, during_s, most_ms: None, seed: None }
 }
 
 /// The scenario shows the issue with bad luck, so it proves nothing by passing.
@@ -50,12 +54,16 @@ pub fn may_show(
     symptoms: &'static [Symptom],
     during_s: RangeInclusive<f64>,
 ) -> Mark {
-    Mark { title, is_directed: false, symptoms, during_s, most_ms: None }
+    Mark { title, is_directed: false, symptoms, during_s, most_ms: None, seed: None }
 }
 
 impl Mark {
     pub fn up_to(self, ms: u32) -> Self {
         Self { most_ms: Some(ms), ..self }
+    }
+
+    pub fn on_seed(self, seed: u64) -> Self {
+        Self { seed: Some(seed), ..self }
     }
 
     pub fn excuses(&self, violation: &Violation) -> bool {
