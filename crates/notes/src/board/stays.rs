@@ -6,6 +6,7 @@
 //! answered. One that is not recorded takes longer than a member passes for present.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use muster_base::{BranchId, DeviceId, Time};
 use muster_consensus::{Stay, StayId, View, ViewNumber};
@@ -13,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Board, Held};
 use crate::note::{Devices, NoteId};
+
+/// How long a member who has just moved has to mend a seat that names a stale stay. Only then is it given up.
+const MENDING: Duration = Duration::from_secs(4);
 
 /// The stay of each device. `None` if nothing says which it was.
 pub(crate) type Stays = BTreeMap<DeviceId, Option<StayId>>;
@@ -39,6 +43,8 @@ pub(crate) struct Inquiry {
     pub answered: Devices,
     /// The readers who were present as it was written. A holder has that from its giver.
     pub present: Devices,
+    /// Those who are present in another stay than the text's, and since when.
+    astray: BTreeMap<DeviceId, Time>,
 }
 
 impl Doubts {
@@ -78,7 +84,13 @@ impl Board {
         has_ended: &dyn Fn(Stay) -> bool,
         is_present: &dyn Fn(&DeviceId) -> bool,
     ) {
-        let Some(held) = self.get(id) else { return };
+        let Some(held) = self.get_mut(id) else { return };
+        let others = held.marks.doubts.stays.iter().filter(|it| !seats(view, it.0, *it.1));
+        let since = |it: &DeviceId| (*it, held.inquiry.astray.get(it).copied().unwrap_or(now));
+        held.inquiry.astray =
+            others.map(|it| it.0).filter(|it| is_present(it)).map(since).collect();
+        let is_astray =
+            |it: &DeviceId| held.inquiry.astray.get(it).is_some_and(|at| now - *at >= MENDING);
         let has_left = |&(&device, &stay): &(&DeviceId, &Option<StayId>)| {
             let (listed, gone) = (view.stay_of(&device), view.absentee(&device).map(|it| it.stay));
             let Some(id) = stay else { return listed.or(gone).is_some() };
@@ -87,7 +99,7 @@ impl Board {
             let is_back = listed == stay && held.inquiry.present.contains(&device);
             has_ended(Stay { device, id }) && !is_back && listed.or(gone).is_some()
                 || match listed {
-                    Some(listed) => listed != id && (is_home || is_present(&device)),
+                    Some(listed) => listed != id && (is_home || is_astray(&device)),
                     None => gone.is_some_and(|gone| gone == id || is_home),
                 }
         };
@@ -158,6 +170,11 @@ impl Held {
         doubted.filter(|it| !self.inquiry.present.contains(it)).copied().collect()
     }
 
+    /// Whether a reader of it may yet mend its seat.
+    pub(crate) fn awaits_mending(&self) -> bool {
+        self.inquiry.astray.keys().any(|it| self.owed().contains(it))
+    }
+
     /// Whether it is meant for the stay that `device` has in `view`.
     pub(crate) fn may_go_to(&self, view: &View, device: &DeviceId) -> bool {
         self.marks.doubts.stays.get(device).is_none_or(|stay| seats(view, device, *stay))
@@ -176,6 +193,7 @@ fn seats(view: &View, device: &DeviceId, stay: Option<StayId>) -> bool {
 #[cfg(test)]
 mod tests {
     use muster_base::{Identity, Incarnation};
+    use muster_consensus::{Charter, Content, Seat};
 
     use super::*;
     use crate::board::room::tests::note;
@@ -196,6 +214,26 @@ mod tests {
         let stay = Some(stay_of_old_seat(branch_id, ViewNumber(5)));
         let stays = Stays::from([(stayer, stay), (rejoiner, None), (unknown, None)]);
         assert_eq!(next.get(note.id()).unwrap().marks.doubts.stays, stays);
+    }
+
+    #[test]
+    fn a_reader_whose_seat_names_another_stay_has_time_to_mend_that() {
+        let (note, start) = (note(0, Body::Text("road".into()), &[2]), Time::default());
+        let (id, device, name) = (note.id(), DeviceId([2; 32]), note.name.clone());
+        let (key, kind, ask, rung, channel, ancestors) = Default::default();
+        let (stay, incarnation, since) = (StayId([1; 4]), Incarnation([2; 32]), ViewNumber(1));
+        let seat = Seat { device, stay, incarnation, key, name: name.clone(), kind, since };
+        let charter = Charter { branch_id: BranchId([3; 16]), name, ask, rung, channel, ancestors };
+        let first = Content::first(charter, vec![seat.into()]);
+        let view = View::check(Content { tickets: vec![device], ..first }).unwrap();
+        let mut board = Board::new(note.author);
+        board.add(start, note, false);
+        board.mark(start, id, |it| it.doubts.stays = [(device, Some(StayId([9; 4])))].into());
+        for (after, is_owed) in [(Duration::ZERO, true), (MENDING / 2, true), (MENDING, false)] {
+            board.strike_leavers(start + after, id, &view, &|_| false, &|_| true);
+            let held = board.get(id).unwrap();
+            assert_eq!((held.awaits_mending(), held.absent().count() == 0), (is_owed, is_owed));
+        }
     }
 
     /// Another holder may find that reader in its old stay, where a relative still lists that.

@@ -37,6 +37,9 @@ impl Courier {
         let own = Vec::from_iter(own.map(|it| it.note.id()));
         for &id in &own {
             cx.board.strike_leavers(cx.now, id, view, cx.has_ended, cx.is_present);
+            if cx.board.get(id).is_some_and(Held::awaits_mending) {
+                self.look_later(cx.now);
+            }
             self.find_newcomers(cx, id, view, members);
             if cx.board.get(id).is_some_and(|it| self.is_answered(it, view)) {
                 cx.board.settle(cx.now, id, view);
