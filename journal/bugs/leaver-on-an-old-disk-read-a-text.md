@@ -1,6 +1,6 @@
 # A leaver on an old disk read a later text
 
-Area: messages. Status: fixed.
+Area: messages. Status: open.
 
 **Found by** a tester (a model). It was a known issue of 0.8.0.
 
@@ -8,8 +8,8 @@ Area: messages. Status: fixed.
 
 **Cause.** The disk vouched for a stay that had ended, and nobody in the regroup knew better.
 
-**Fix.** [The rules of a stay](../rules-of-a-stay.md): a stay that only the disk speaks for is not carried to a relative.
+**A fix was built, and [taken back](../disk-proves-no-stay.patch).** A stay that only the disk spoke for was not carried to a relative, unless half of its branch had been heard with no later view. It passed the tester's script. But an intact disk looks the same, so a restarted device that tried a relative had a new stay there and the old one at home. Members who had never hung up then lost texts: see [the rates](../pinned-seeds.md).
 
-**Test.** `a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up` has lost its mark. `a_restart_and_a_regroup_cost_no_text_if_half_of_the_list_have_no_later_view` bounds the price.
+**Test.** `a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up` is expected to fail.
 
-**Cost.** An intact disk looks the same. So whoever restarts and regroups, with fewer than half of the list in reach, is only offered the texts that waited.
+**What to try.** Keep the stay, and have the reader decline until it is proved. That needs no second stay, but the proof must be saved, and must follow the device through its moves.

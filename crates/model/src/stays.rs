@@ -14,7 +14,7 @@ use muster_membership::OwnStay;
 pub enum Rule {
     /// As shipped.
     Shipped,
-    /// A stay that is read from the disk is carried like any other.
+    /// A stay that the disk only wanted is asked for by name.
     DiskIsProof,
     /// Taking a hang-up back goes on with its stay.
     TakeBackKeepsTheStay,
@@ -80,8 +80,10 @@ struct State {
     snapshot: Option<(Device, bool, bool)>,
     /// The person is out, whatever an old disk says. They come back only by a seat or by asking.
     has_hung_up: bool,
-    /// An old disk has undone a hang-up that its branch knows nothing of.
+    /// An old disk has undone a hang-up, and has not gone back to a branch that recorded it.
     is_traceless: bool,
+    /// It has undone one that its branch has recorded, and has no seat yet.
+    is_undone: bool,
     /// The stay in the author's view, and whether the reader had settled there and has only been moved since.
     seen: Option<(StayId, bool)>,
     /// Once it is written: whether the reader had hung up.
@@ -101,6 +103,7 @@ pub fn check(rule: Rule, many: [u8; 3]) -> (usize, Option<(Breach, Vec<Step>)>) 
         snapshot: None,
         has_hung_up: false,
         is_traceless: false,
+        is_undone: false,
         seen: None,
         text: None,
         budget: many,
@@ -139,11 +142,12 @@ impl State {
     fn after(&self, step: Step, rule: Rule) -> Option<Self> {
         let (mut next, life) = (self.clone(), incarnation(self.life));
         let (list, Device { branch, stay, is_in }) = (self.lists[self.device.branch], self.device);
-        // Only a disk speaks for a stay that moves straight after a restart, or restarts in mid-move.
+        // Only a disk speaks for a stay that restarts in mid-move.
         let is_stay_at_risk = matches!(step, Step::HangUp | Step::RestartOld)
-            || step == Step::Move && stay.is_recalled()
             || step == Step::Restart && stay.purpose(life) != Purpose::Return;
         next.seen.iter_mut().for_each(|it| it.1 &= !is_stay_at_risk);
+        next.is_traceless |= self.is_undone && step == Step::Move;
+        next.is_undone &= step != Step::Seat;
         match (step, list) {
             (Step::HangUp, _) if is_in => {
                 next.budget[0] = self.budget[0].checked_sub(1)?;
@@ -185,6 +189,7 @@ impl State {
                     let (device, has_hung_up, is_recorded) = self.snapshot?;
                     next.device = device;
                     next.is_traceless |= has_hung_up && !is_recorded;
+                    next.is_undone |= has_hung_up;
                 }
                 if rule != Rule::DiskIsProof {
                     next.device.stay = next.device.stay.recalled(incarnation(next.life));

@@ -26,6 +26,6 @@ fn each_rule_is_needed() {
         (Rule::RegroupRevives, Breach::LeaverReads),
         (Rule::NoNewSeat, Breach::StayerMisses),
     ] {
-        assert_eq!(check(rule, [1, 1, 1]).1.map(|it| it.0), Some(breach), "{rule:?}");
+        assert_eq!(check(rule, [1, 1, 2]).1.map(|it| it.0), Some(breach), "{rule:?}");
     }
 }

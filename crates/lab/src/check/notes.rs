@@ -156,8 +156,7 @@ impl<'a> Post<'a> {
     }
 
     /// Those in the peer's view at this `memo` who hang up or lose their disks. Whoever has hung up before, or has
-    /// yet to save its seat there, may also bring another stay from a relative. So may one whom a regroup
-    /// is the first to seat after a restart.
+    /// yet to save its seat there, may also bring another stay from a relative.
     fn outstayed(
         &self,
         who: CastIndex,
@@ -178,20 +177,11 @@ impl<'a> Post<'a> {
                 it.branch_id == branch_id
                     && matches!(it.note, Note::Saved(id) if id.number >= seat.since)
             });
-            let has_only_its_disk = |view: &Commit| {
-                let mut lives = part.restarts.iter().filter(|it| (given..=view.at).contains(&it.0));
-                lives.any(|&(restart, _)| {
-                    let is_its =
-                        |it: &&Noted| matches!(it.note, Note::Restored(_)) && it.at >= restart;
-                    notes.iter().find(is_its).is_some_and(|it| it.branch_id != view.branch_id)
-                })
-            };
             let leaves = later.clone().filter(|it| match it.view.stay_of(device) {
                 Some(stay) => {
                     Some(stay) != known.view.stay_of(device)
                         && (saved.is_none_or(|saved| it.at < saved.at)
-                            || asks.clone().any(|at| at <= it.at)
-                            || has_only_its_disk(it))
+                            || asks.clone().any(|at| at <= it.at))
                 }
                 None => it.view.absentee(device).is_some(),
             });

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use muster_lab::scenario::Scenario;
 
-use crate::marks::{Mark, Symptom, may_show, shows};
+use crate::marks::{Mark, Symptom, may_show};
 
 /// The bounds of speed under `[expect]` are no promises.
 fn keeps_every_promise(name: &str, marks: &[Mark]) {
@@ -34,10 +34,7 @@ fn eight_camps() {
 #[test]
 #[cfg_attr(not(feature = "thorough"), ignore = "takes minutes")]
 fn dishes() {
-    keeps_every_promise(
-        "field/dishes.toml",
-        &[shows("Two who move together lose each other", &[Symptom::LateKey], 31.5..=31.7)],
-    );
+    keeps_every_promise("field/dishes.toml", &[]);
 }
 
 #[test]

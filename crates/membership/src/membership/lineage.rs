@@ -9,7 +9,6 @@ use muster_net::{Fact, Jam, Net, Work};
 use super::Membership;
 use crate::message::Message;
 use crate::own_book::OwnStay;
-use crate::presence::Reach;
 use crate::ticket::ticket_gate;
 use crate::tuning::DROP_AFTER;
 use crate::{Listing, Memento, View};
@@ -101,7 +100,6 @@ impl Membership {
     /// Asks for a seat with the stay that the person has in their `own` branch.
     pub fn bring_stay(&mut self, own: &Self) {
         let stay = own.stay_to_carry();
-        self.notes.stay.confirm();
         if self.notes.stay.current() != stay.current() {
             self.notes.stay = stay;
             self.save_notes();
@@ -110,24 +108,6 @@ impl Membership {
 
     pub(super) fn stay_to_carry(&self) -> OwnStay {
         self.notes.stay.carried(self.me.1, !self.intent.wants_in())
-    }
-
-    /// Notes that this branch has ended with the person still on its lists.
-    pub fn confirm_stay(&mut self) {
-        self.notes.stay.confirm();
-    }
-
-    /// Takes our disk's word for our stay, once no majority can have recorded a hang-up that it has lost.
-    pub(super) fn check_stay(&mut self, view: &View) {
-        let is_level = |it: &&Reach| {
-            it.heard_at.is_some() && it.device != self.me.0 && it.status.view == view.number
-        };
-        if self.notes.stay.is_recalled()
-            && view.stay_of(&self.me.0).is_some()
-            && 2 * self.presence.seats().iter().filter(is_level).count() >= view.seats.len()
-        {
-            self.confirm_stay();
-        }
     }
 
     /// The stay that the person is in, unless they have hung up.

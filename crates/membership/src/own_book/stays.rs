@@ -5,8 +5,8 @@
 //! 1. **The device says which stay it is in,** and it is in one. A view that seats it in another is asked to
 //!    mend that, and until then nothing that is meant for that other stay is taken.
 //! 2. **No stay goes on after a hang-up,** whether that was recorded or taken back.
-//! 3. **A disk alone proves no stay,** since it may be from before a hang-up. The branch that saved it must seat
-//!    it again, or half of that branch must have no later view. Or else a relative gets a new stay.
+//! 3. **A disk asks only for the stay that its branch lists,** since it may be from before a hang-up. A regroup
+//!    still takes its word, which is a known issue.
 //! 4. **Nothing else ends one:** no drop, move or restart.
 
 use muster_base::Incarnation;
@@ -24,9 +24,6 @@ pub struct OwnStay {
     /// The last with which a view has listed us, and the one before that.
     listed: Option<StayId>,
     former: Option<StayId>,
-    /// Only our disk speaks for it.
-    #[serde(skip)]
-    is_recalled: bool,
 }
 
 impl OwnStay {
@@ -43,20 +40,9 @@ impl OwnStay {
     /// The same, as it is read from the disk in this `life`. The branch is asked for whichever stay it lists,
     /// or else for a new one: one that was only wanted may have been granted and hung up since.
     pub fn recalled(mut self, life: Incarnation) -> Self {
-        self.is_recalled = true;
         self.wanted.take_if(|it| Some(*it) == self.listed);
         self.wanted.is_some().then(|| self.renew(life));
         self
-    }
-
-    /// Whether nothing but the disk has spoken for it.
-    pub fn is_recalled(&self) -> bool {
-        self.is_recalled
-    }
-
-    /// The branch that saved it has recorded no hang-up since.
-    pub fn confirm(&mut self) {
-        self.is_recalled = false;
     }
 
     /// What a request says in this `life`, unless that only lacks the key.
@@ -76,14 +62,13 @@ impl OwnStay {
     /// What a relative gets, from a branch in which we are in this `life`, and perhaps `have_hung_up`.
     pub fn carried(&self, life: Incarnation, have_hung_up: bool) -> Self {
         let mut carried = Self { wanted: Some(self.current()), ..*self };
-        (self.is_recalled || have_hung_up).then(|| carried.renew(life));
+        have_hung_up.then(|| carried.renew(life));
         carried
     }
 
     /// The person asks again after a hang-up. That may have been recorded anywhere, so its stay is over.
     pub fn renew(&mut self, life: Incarnation) {
         self.wanted = Some(StayId::of(&(life, self.current())));
-        self.confirm();
     }
 
     /// Follows what a view says of us. True if that has changed anything that is saved.
@@ -108,7 +93,6 @@ impl OwnStay {
         // An old disk has brought it here from a relative.
         (left.is_some() && left == self.wanted).then(|| self.renew(life));
         self.wanted.take_if(|it| Some(*it) == seated);
-        seated.is_some().then(|| self.confirm());
         debug_assert!(seated.is_none_or(|it| (it == self.current()) == self.wanted.is_none()));
         before != (self.wanted, self.listed)
     }

@@ -2,7 +2,7 @@
 
 use muster_node::DeviceId;
 
-use super::{Post, Written};
+use super::Post;
 use crate::check::findings::Findings;
 use crate::check::revoked::known_outcasts;
 use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
@@ -80,19 +80,13 @@ fn misdelivery(post: &Post, who: CastIndex, it: &Memoed, reader: &DeviceId) -> O
 
 fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
     let text = post.written.get(&it.id).filter(|it| it.wording.is_text && it.author != reader);
-    // An old or full disk may have lost the only trace of the hang-up.
+    // An old or full disk may have lost the hang-up, which is a known issue.
     let may_forget = |who: CastIndex| {
         let part = post.case.cast[who].part;
         part.full().touches(0..it.at + 1)
             || part.restarts.iter().any(|(at, disk)| *at <= it.at && *disk == DiskState::Old)
     };
-    let is_traceless = |text: &&Written| {
-        let mut witnesses = text.readers.iter().chain([&text.author]).filter(|who| **who != reader);
-        may_forget(reader)
-            && (!text.left.contains(&reader)
-                || witnesses.any(|who| post.has_forgotten(*who, it.at)))
-    };
-    let text = text.filter(|it| !is_traceless(it));
+    let text = text.filter(|_| !may_forget(reader));
     text.is_some_and(|text| text.gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
 }
 

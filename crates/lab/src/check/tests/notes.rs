@@ -413,7 +413,7 @@ fn a_reader_who_had_hung_up_may_not_read_a_text_that_names_it() {
 
 #[test]
 fn nor_may_one_whose_hang_up_is_unrecorded_or_fresh_or_lost_with_its_disk() {
-    let old = "{ at_s = 10.0, do = 'restart', who = 4, disk = 'old' },";
+    let old = "{ at_s = 10.0, do = 'restart', who = 4, disk = 'empty' },";
     for (sides, leaves_at, then) in
         [("'3-5', '0-2'", 4.0, ""), ("'3', '0-2,4-5'", 8.0, ""), ("'3', '0-2,4-5'", 4.0, old)]
     {

@@ -90,7 +90,7 @@ fn a_relative_that_lists_a_reader_in_another_stay_does_not_take_it_off_a_text() 
 }
 
 #[test]
-fn a_restart_and_a_regroup_cost_no_text_if_half_of_the_list_have_no_later_view() {
+fn a_restart_and_a_regroup_cost_no_text() {
     let mut call = Incident::with_members(5);
     call.make("2-4", "kill").advance(4_000).make("0", "text").restart("2-3", "intact");
     call.advance(5_000).make("0", "regroup").becomes_call_of("0-3", 9_000);
