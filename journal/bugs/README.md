@@ -373,6 +373,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [An order that all have acknowledged is never complete](count-stays-short.md) | open |
+| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
@@ -417,7 +418,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A late text was listed last, if the call had moved](late-text-listed-last.md) | fixed |
 | [A CAP Update that came after its Cancel left its Alert standing](late-update-ended-nothing.md) | fixed |
 | [Somebody who had hung up was on every roll call as missing](leaver-listed-as-missing.md) | fixed |
-| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | fixed |
 | [A leaver read a text from a frozen call](leaver-read-a-text-from-a-frozen-call.md) | fixed |
 | [The death of an order's sender filled the Wi-Fi](lost-sender-started-a-storm.md) | fixed |
 | [A cancel on one channel took another channel's alert off the map](map-cancels-another-alert.md) | fixed |
