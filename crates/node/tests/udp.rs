@@ -32,7 +32,7 @@ fn a_burst_arrives_whole_past_destinations_that_the_kernel_refuses() {
     let ((mut sender, from), (mut receiver, to)) = (open("127.0.0.1:0"), open("127.0.0.1:0"));
     let refused = SocketAddr::new(to.ip(), 0);
     let destination = |n: u8| if n.is_multiple_of(7) { refused } else { to };
-    let payload = |n: u8| vec![n | 0x80; 1 + usize::from(n)];
+    let payload = |n: u8| vec![n; 1 + usize::from(n)];
     let mut batch = (0..100).map(|n| Transmit { to: destination(n), bytes: payload(n) }).collect();
     sender.send(Time::default(), &mut batch);
 

@@ -81,8 +81,8 @@ fn the_error_names_the_cause() {
     for end in "muster8".len()..text.len() {
         assert_eq!(text[..end].parse::<Ticket>(), Err(TicketError::Damaged));
     }
-    for other in ["1", "2", "3", "4", "5", "6", "8"] {
-        assert_eq!(text.replacen('7', other, 1).parse::<Ticket>(), Err(TicketError::Version));
+    for other in ["1", "2", "3", "4", "5", "6", "7", "9"] {
+        assert_eq!(text.replacen('8', other, 1).parse::<Ticket>(), Err(TicketError::Version));
     }
     for text in ["", "hello", "muster", &text[3..]] {
         assert_eq!(text.parse::<Ticket>(), Err(TicketError::Missing));
