@@ -4,7 +4,6 @@
 //! removal is still a majority's. So no view is valid or not by who holds what.
 
 mod draws;
-mod outcasts;
 mod sharing;
 mod tickets;
 mod twin;
@@ -20,9 +19,9 @@ use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
 use muster_org::{Card, Credential, Issuer, Notice, NoticeList, Notices, Out, Pass, Plan};
 
 use self::draws::VainDraws;
-use self::outcasts::Outcasts;
 use self::sharing::Sharing;
 use self::twin::Twin;
+use self::warning::Outcasts;
 use self::warning::Warnings;
 use super::Membership;
 use crate::exclusions::{Exclusions, Pair, Setting, Tip, TipList};
