@@ -20,9 +20,56 @@ So the first form was worse than its parent, and [was taken back](bugs/leaver-on
 
 ## The marks
 
-| Scenario | Seeds | What shows |
+Somebody who did not write the fixes (a model) traced these. *The parent* is here the build from before all of the day's fixes. Counts are of seeds 91001 to 91300, on both builds.
+
+| Scenario, seed | What shows | Does the parent have it? |
 | --- | --- | --- |
-| `left_call_gains_a_companion` | 1, 4, 5 | Gaps and a late key behind its full backhaul, and waits of up to 20 s after the last heal. [Earlier attempts](stays.md#the-three-red-tests) did not mend that backhaul. The waits were not traced |
-| `six_regroups_at_once` | 7 | One join waits 10,561 ms, where 10,000 is the limit. It was not traced, and no rate was measured for the last build. An earlier one broke a promise on 7 of 11 fresh seeds, and the parent on 7 of 12 |
+| `left_call_gains_a_companion`, 1 | Gaps of up to 1,760 ms, from 13.6 s | Yes. A gap of over 1.5 s after that heal: 10 seeds, against 13 now |
+| The same, 4 | Waits of up to 20 s, and gaps at 7 and 31 s | Yes. Over 2,000 drops at the backhaul: 3 seeds, against 4 |
+| The same, 5 | Waits of 10.7 and 11.8 s, a key 3,257 ms late, and a gap of 2,180 ms | Yes. Any break of `progress`: 14 seeds, against 21 |
+| `six_regroups_at_once`, 7 | A join at 23.121 s waits 10,561 ms | **Only in part.** That join is reported on no seed, against 5 |
+
+### Behind the full backhaul
+
+**Seed 1.** After the heal at 12.5 s, five enter the other site's branch within a second. The backhaul of 624 kbit/s is offered 730 to 790 for two seconds: sound, proposals, keys and notes.
+That is the last of the [four faults](a-full-backhaul.md#four-faults), and the rules there did not mend it.
+
+**Seed 4 is a collapse that feeds itself.** Two branches merge after that heal. From 19 to 29 s, with no fault left, the backhaul is offered 2 to 2.5 Mbit/s, and it drops 8,328 packets in the run. Sound and checks of paths are the largest shares.
+The five outside it are seated by 18.4 s, but cannot download the views. They scout again and again, and get in between 20.2 and 32.5 s. Peer 2 is last: it is cut off in the old branch, regroups alone at 29.5 s, and has a key at 31.2 s.
+The gaps at 31 s are the end of the same collapse. They begin in the moment that the waits end. The gap at 6.993 s follows the site's move, like the first of the four faults, and was not traced further.
+
+The parent's seed 91159 collapses with the same mix of datagrams: 2.1 to 2.8 Mbit/s for ten seconds, 10,357 drops, a wait of 20,634 ms, and gaps at 29.6 s.
+[An earlier trace](stays.md#the-three-red-tests) shows the same starved scouts. [The rules that send less](a-full-backhaul.md#the-rules) were aimed at this backhaul, and failed. None was tried on this seed, and what tips a run into the collapse was not found.
+
+**Seed 5 is a wait that adds up,** the second of the four faults, with the late key of the third. Peers 3 and 0 have waited since their restarts at 5.5 and 6.6 s, through a move and a split.
+After the heal, the backhaul is offered 720 to 980 kbit/s. Peer 2 asks five members in turn for the views that it lacks, and has them after 3.2 s. By then it has lost the key, and it is back only at 17.2 s.
+The parent's seed 91008 adds up to 10,692 ms likewise, and its 91067 has a key 5,186 ms late. The rules `k`, `g`, `t` and `t2` of the same entry were aimed at these, and failed.
+
+### Six regroups: partly new
+
+Peer 0 hangs up and asks again 37 ms later, as do five others.
+
+| From, s | What it waits for | Whose |
+| --- | --- | --- |
+| 23.1 | Its leave is recorded, across a split and on a full radio | Old |
+| 24.7 | Views 14, 15 and 16 seat nobody. The lead goes from peer 6 to 1, 9 and 4, across more splits. Each of the four had hung up and asked again | **Most likely new** |
+| 29.2 | View 17 seats it. The scenario kills that leader as the view is chosen, and nobody else gets the key. The split at 33.682 s ends the count | Old |
+
+**What is new.** A leader whose seat names an earlier stay now makes way (`makes_way` in `membership/lineage.rs`). It says so only while it leads, so an heir in the same state looks fit, and makes way in its turn.
+That is read from the code and the timeline, and no build without the rule was played. In a calm call of seven who all hang up and ask again behind a short split, the rule costs one more handover, and up to 0.7 s.
+Between 22.5 and 30 s this scenario has 2.1 handovers a run, against the parent's 1.6.
+
+**What is old.** On the parent too, peer 0 is not live within 10.6 s of that join on 12 of 108 seeds, against 13 of 107. On its seed 91057 the leader that seats peer 0 is killed in the same way. The checker reports none of those twelve, probably since it counts only time with a quorum in reach.
+[Three mends](one-lookout.md#what-is-left) for somebody who asks anew on this radio have failed, and so have [others](unsticking.md#tried-and-left-out). **None was aimed at the chain of handovers.**
+
+| Of 300 seeds | The parent | Now |
+| --- | --- | --- |
+| Break `progress` | 155 | 184 |
+| By a wait that begins outside the older mark | 5 | 13 |
+
+Both differences are about twice the standard error, or a little more. So this scenario has probably got worse, and **this mark is not shown to meet the rule for an older fault.**
+We would next let whoever holds a seat for another stay rank last as an heir, and count the same seeds again.
+
+### No longer marked
 
 `dishes` failed under the first form, and holds again. Two members whose site had changed address were seated, lacked the two views before, and fetched those only 2 s later. The parent and that form each failed on the same 2 of 17 fresh seeds. No mend was tried.
