@@ -68,7 +68,18 @@ Between 22.5 and 30 s this scenario has 2.1 handovers a run, against the parent'
 | By a wait that begins outside the older mark | 5 | 13 |
 
 Both differences are about twice the standard error, or a little more. So this scenario has probably got worse, and **this mark is not shown to meet the rule for an older fault.**
-We would next let whoever holds a seat for another stay rank last as an heir, and count the same seeds again.
+
+On 400 more seeds the difference is beyond chance: of all 700, the parent breaks `progress` on 330, and this build on 436. Two trials followed, with [a switch](making-way.patch), on the first 300:
+
+| Who makes way | Break `progress` |
+| --- | --- |
+| The leader, as shipped | 184 |
+| Heirs too, so that they rank last | 190 |
+| Nobody. A leader's seat would then name an ended stay for as long as it leads | 164 |
+
+So the rule is most of the cause, and the obvious mend fails. **The rule is kept and the seed stays marked, though the rate is worse than the parent's.** It mends who gets a text, and this is what it costs.
+
+For `left_call_gains_a_companion`, 38 of those 300 seeds fail beyond the older marks on the parent, and 51 now, which is within chance. Neither scenario raised an alarm of safety. These rates were counted by somebody who did not write the rules (a model).
 
 ### No longer marked
 

@@ -132,3 +132,8 @@ Guests who are left alone [let the excluded in](bugs/guests-alone-let-the-exclud
 - A carrier serves changes at 100 kbit/s to clients that are over 100 ms away, so 3,000 take 168 s.
 - Taking off somebody who never got an order excuses them from its count. Ends that 0.8.0 had already dropped from its lists cannot reach a sleeper. Two posts that are apart show one CAP Alert twice.
 - A blank under `Active` gets a card, and is reported. Titles of a status in other languages are not seen. A card of 0.8.0 that is cut just between two papers reads as a lesser card. With its folder deleted, `enrol` counts old cards as `new`.
+
+## The last batch
+
+A seventh tester (a model) had about ten minutes on `c31a6682`, and made seven finds, three of them bred by that batch. [One](bugs/late-update-ended-its-successor.md) is mended. The rest are open: [a stale spare](bugs/stale-spare-erases-a-notice.md), [two of votes](bugs/votes-that-still-shrink.md), and [three of counts and the board](bugs/counts-after-the-last-tester.md).
+CAP with unique identifiers held in 12 orders of arrival, and so did the board's saved alerts and the spares' other upgrades, once each. It only read the changes to `assign --only`, to tips and to a text's readers.

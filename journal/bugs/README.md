@@ -9,6 +9,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [Two ways in which too few still expel](votes-that-still-shrink.md) | open |
 | [A shift that hung up in the order in which it came froze the call](shift-hangs-up-in-order.md) | partly fixed |
 | [A regroup or a merge made fewer yeses do, or lost them](a-move-made-fewer-yeses-do.md) | fixed |
 | [A pause passed for a queue, and a seat took 11 s](adopter-waited-for-its-seat.md) | fixed |
@@ -372,8 +373,11 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [An order's answers go to its sender's dead session](answers-go-to-a-dead-session.md) | open |
 | [An order that all have acknowledged is never complete](count-stays-short.md) | open |
+| [An order's count is complete with its sender alone, or never with a recorder](counts-after-the-last-tester.md) | open |
 | [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | open |
+| [A seated member on an old or empty disk is struck from a text](revived-stay-is-struck.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
@@ -416,6 +420,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [gpsd was lost in silence](gpsd-lost-in-silence.md) | fixed |
 | [A text was overtaken on a holder's word](holder-waives-a-text.md) | fixed |
 | [A late text was listed last, if the call had moved](late-text-listed-last.md) | fixed |
+| [A late CAP Update ended its successor](late-update-ended-its-successor.md) | fixed |
 | [A CAP Update that came after its Cancel left its Alert standing](late-update-ended-nothing.md) | fixed |
 | [Somebody who had hung up was on every roll call as missing](leaver-listed-as-missing.md) | fixed |
 | [A leaver read a text from a frozen call](leaver-read-a-text-from-a-frozen-call.md) | fixed |
@@ -706,6 +711,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [A stale spare erases a notice](stale-spare-erases-a-notice.md) | open |
 | [Two builds shared a call, passed no alert, and did not say so](builds-that-cannot-exchange-alerts.md) | fixed |
 | [Confirmed, but not synced](confirmed-but-not-synced.md) | fixed |
 | [Agreeing to one loss agreed to any](consent-to-another-loss.md) | fixed |

@@ -12,6 +12,11 @@ pub fn is_alike(one: &str, other: &str) -> bool {
     parts(one).0 == parts(other).0
 }
 
+/// Whether both give a time, and the first's is later.
+pub fn is_later(one: &str, other: &str) -> bool {
+    parts(one).1.zip(parts(other).1).is_some_and(|(one, other)| one > other)
+}
+
 pub(crate) fn parts(source: &str) -> (&str, Option<i64>) {
     let timed = source
         .rsplit_once(',')

@@ -115,3 +115,21 @@ fn an_update_that_comes_after_its_cancel_still_ends_what_it_names() {
         pass_on(&ann, &late).fails(3, "not_possible");
     }
 }
+
+#[test]
+fn a_late_update_ends_no_later_message_of_the_same_identifier() {
+    let ann = Office::new(ROSTER).member("A1");
+    let _up = ann.up(&[]);
+    for number in [3, 2] {
+        let time = |minute| format!("2027-01-08T11:0{minute}:00+00:00");
+        let update = format!(
+            "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>feed</identifier><sender>county</sender>\
+             <sent>{}</sent><status>Actual</status><msgType>Update</msgType><scope>Public</scope>\
+             <references>county,feed,{}</references><info><event>{number}</event></info></alert>",
+            time(number),
+            time(number - 1)
+        );
+        pass_on(&ann, &update).exit();
+        assert_eq!(standing(&ann), ["3"]);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_node::order_source::{is_alike, is_same};
+use muster_node::order_source::{is_alike, is_later, is_same};
 use muster_node::{Context, HeldOrder, Order};
 
 use super::requests::{can_be_ended, refusal};
@@ -31,7 +31,7 @@ impl PassedOn {
         if shelf.all().filter_map(|it| it.order.source.as_ref()).any(|it| is_same(it, source)) {
             return Err(Reason::NotPossible.because("that message has been sent already"));
         }
-        let named = names.iter().flat_map(|name| held_as(cx, name));
+        let named = names.iter().flat_map(|name| held_as(cx, name, source));
         let mut old =
             Vec::from_iter(named.filter(|it| can_be_ended(cx, it)).map(|it| it.order.clone()));
         old.sort_by_key(|it| it.id());
@@ -52,18 +52,20 @@ impl PassedOn {
     }
 }
 
-/// The orders that `name` means. A reference may have the time wrong, and one to an order of our own has its id.
-fn held_as<'a>(cx: &'a Context, name: &str) -> Vec<&'a HeldOrder> {
+/// The orders that the message `by` means by `name`. A reference may have the time wrong, and one to an order of our own has its id.
+fn held_as<'a>(cx: &'a Context, name: &str, by: &str) -> Vec<&'a HeldOrder> {
     let shelf = cx.peer.orders();
-    let with = |fits: fn(&str, &str) -> bool| {
+    let with = |fits: &dyn Fn(&str, &str) -> bool| {
         Vec::from_iter(shelf.all().filter(|held| {
             let source = held.order.source.as_deref().map(|it| it.trim_start_matches(EXERCISE));
             source.is_some_and(|it| fits(it, name))
                 || name.split(',').nth(1) == Some(&held.order.id().to_string())
         }))
     };
-    match with(is_same) {
-        none if none.is_empty() && !shelf.is_withdrawn(name) => with(is_alike),
+    match with(&is_same) {
+        none if none.is_empty() && !shelf.is_withdrawn(name) => {
+            with(&|it, name| is_alike(it, name) && !is_later(it, by))
+        }
         same => same,
     }
 }
