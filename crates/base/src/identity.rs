@@ -64,6 +64,7 @@ impl DeviceId {
         signature: &Signature,
     ) -> bool {
         Work::Verify.note(1);
+        crate::count(format_args!("checked {purpose}"), 1);
         let key = UnparsedPublicKey::new(&ED25519, &self.0);
         let (message, signature) = (wire::encode_for(purpose, value), &signature.0);
         is_good_signature(&self.0, &message, signature, || key.verify(&message, signature).is_ok())

@@ -89,6 +89,11 @@ impl Work {
         (task(), DONE.take().unwrap_or_default())
     }
 
+    /// Has this thread count from now on, and gives what it has done since it was last asked.
+    pub fn take_done() -> Vec<Done> {
+        DONE.replace(Some(Vec::new())).unwrap_or_default()
+    }
+
     fn push(self, times: usize, once_for: Option<Digest>) {
         TALLY.set(TALLY.get() + self.price() * times as u32);
         DONE.with_borrow_mut(|done| {

@@ -3,6 +3,7 @@
 pub mod actor;
 mod agenda;
 pub mod cards;
+mod census;
 pub mod check;
 pub mod cli;
 mod demo;

@@ -73,6 +73,9 @@ pub struct RunReport {
     /// The same by the longest thing in each datagram. Empty unless a simulation takes a census.
     #[serde(default)]
     pub census: BTreeMap<String, Sent>,
+    /// What all peers did in the 2 s after a heal, less steady talk. Empty without a census.
+    #[serde(default)]
+    pub heal_work: BTreeMap<String, i64>,
     /// The use of each radio, the busiest first.
     pub radios: Vec<RadioUse>,
     /// Memory of each peer at the end. Null in a simulation.

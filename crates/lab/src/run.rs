@@ -3,6 +3,7 @@
 //! On each machine a [`host::Host`] starts, stops and kills the peers' processes. The first machine
 //! also runs the director, and the others follow its commands over a [`link::Link`].
 
+mod census;
 mod clock;
 mod conductor;
 mod disk;
@@ -82,6 +83,11 @@ pub struct Places {
     /// Return to a run after this machine lost power
     #[arg(long, requires = "hosts")]
     resume: bool,
+    // Shows what a heal costs real peers. Off, because counting slows them. Turn it on to judge a
+    // change of what they do when they are late. See journal/counting-a-heal.md.
+    /// Have this machine's peers count the work of a heal
+    #[arg(long)]
+    census: bool,
 }
 
 /// Follows a run as it happens.
@@ -127,6 +133,7 @@ pub(crate) fn play(
         layout,
         index: places.host_index.unwrap_or_default(),
         resume: places.resume,
+        census: places.census,
         records,
         homes,
         interrupt: Interrupt::catch()?,
@@ -146,6 +153,7 @@ struct Run {
     layout: Layout,
     index: usize,
     resume: bool,
+    census: bool,
     records: OutFolder,
     homes: OutFolder,
     interrupt: Interrupt,
@@ -182,6 +190,7 @@ impl Run {
             harm: Harm::of(&self.scenario),
             loses_power: steps.iter().any(|step| step.deed == StepAction::PowerLoss)
                 || absences.any(|(absence, _)| *absence == Absence::PowerLoss),
+            census: self.census,
             records: self.records.path().to_owned(),
             homes: self.homes.path().to_owned(),
         };

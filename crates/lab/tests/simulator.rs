@@ -357,6 +357,23 @@ fn a_peer_that_is_told_to_get_a_relatives_ticket_is_handed_one() {
 }
 
 #[test]
+fn a_census_counts_the_mean_heal_less_steady_talk() {
+    let steps = [(3, "split"), (9, "heal"), (12, "split"), (18, "heal")].map(|(at, deed)| {
+        let sides = if deed == "split" { "sides = ['0', '1-4']" } else { "" };
+        format!("[[step]]\nat_s = {at}\ndo = '{deed}'\n{sides}\n")
+    });
+    let call = "duration_s = 21\npeers = 5\n[[call]]\nname = 'crew'\nmembers = '0-4'\n";
+    let scenario = Scenario::parse(&(call.to_owned() + &steps.concat()), Some(1)).unwrap();
+    let options = Options { census: true, computing: 1.0, ..Options::default() };
+    let work = Sim::new(scenario, options).run().check().heal_work;
+    assert_eq!((work["MLS commits made"], work["MLS Welcomes opened"]), (1, 1), "{work:?}");
+    assert!(work["sent Own"].abs() < 200, "2,000 are sent in steady talk: {work:?}");
+    for what in ["CPU, µs", "datagrams besides voice", "syncs", "work Verify"] {
+        assert!(work[what] > 0, "{what}: {work:?}");
+    }
+}
+
+#[test]
 fn a_census_names_what_is_sealed_and_changes_nothing() {
     let plain = play(EVENTFUL, 1, None).check();
     let scenario = Scenario::parse(EVENTFUL, Some(1)).unwrap();

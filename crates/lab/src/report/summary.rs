@@ -99,6 +99,14 @@ impl RunReport {
         format!("{promise:<10} {verdict:<6} {evidence}")
     }
 
+    fn work_of_a_heal(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if !self.heal_work.is_empty() {
+            writeln!(f, "\nIn the 2 s after a heal, beyond steady talk:")?;
+        }
+        let mut done = self.heal_work.iter().filter(|(_, times)| **times != 0);
+        done.try_for_each(|(what, times)| writeln!(f, "{times:>10} {what}"))
+    }
+
     fn figures(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:<16} {:>10} {:>9} {:>9} {:>9}", "", "count", "p50", "p99", "max")?;
         let others = [("unfinished_ms", &self.unfinished_ms), ("lab_lag_ms", &self.lab_lag_ms)];
@@ -175,6 +183,7 @@ impl Display for RunReport {
         writeln!(f, "{}\n", self.headline())?;
         self.figures(f)?;
         self.costs_of_air(f)?;
+        self.work_of_a_heal(f)?;
         writeln!(f)?;
         let is_judged = |it: &Promise| *it != Promise::Hearing || self.checked.screens > 0;
         for promise in Promise::ALL.into_iter().filter(is_judged) {

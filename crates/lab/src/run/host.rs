@@ -60,6 +60,8 @@ pub struct Site {
     pub harm: Harm,
     /// Whether it has a power loss.
     pub loses_power: bool,
+    /// Whether the peers count what they do.
+    pub census: bool,
     /// The folder of records.
     pub records: PathBuf,
     /// The folder of homes.

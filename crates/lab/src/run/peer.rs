@@ -18,6 +18,7 @@ use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 
+use super::census::PeerCensus;
 use super::disk::FaultyDisk;
 use super::framed::{Framed, read_one};
 use super::host::Site;
@@ -91,7 +92,8 @@ fn live(setup: Setup, lab: Framed<UnixStream>) -> Result<()> {
     store.restore(&mut peer, now)?;
 
     let actor = Actor::new(now, &briefing, &mut peer, record);
-    let mut app = LabPeer { actor, lab, site, wire: wire.controls(), disk };
+    let census = site.census.then(|| PeerCensus::begin(now, &setup.record)).transpose()?;
+    let mut app = LabPeer { actor, census, lab, site, wire: wire.controls(), disk };
     app.pass_on();
     Driver::new(peer, wire, store, app)?.run()?;
     Ok(())
@@ -103,6 +105,7 @@ fn bind(address: SocketAddr) -> Result<muster_node::Port> {
 
 struct LabPeer {
     actor: Actor<RecordFile>,
+    census: Option<PeerCensus>,
     lab: Framed<UnixStream>,
     site: Site,
     wire: Rc<Controls>,
@@ -127,6 +130,7 @@ impl App for LabPeer {
     }
 
     fn permits(&mut self, cx: &mut Context, action: &Action) -> bool {
+        self.census.iter_mut().for_each(|it| it.count(cx.now, action));
         self.actor.handle_action(cx.now, cx.peer, action);
         self.pass_on();
         match (action, self.actor.audience()) {

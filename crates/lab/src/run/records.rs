@@ -68,6 +68,8 @@ pub fn check_folders(folders: &[PathBuf], outside: Option<&Path>) -> Result<RunR
         bail!("there is no record of peer {peer}, of host {host}: {why}");
     }
     let report = check_and_listen(&account.log, &records.into_values().collect::<Vec<_>>());
+    let heal_work = super::census::read(&of_records)?.heal_work(&account.log);
+    let report = RunReport { heal_work, ..report };
     report.write(first).with_context(|| format!("cannot write in {}", first.display()))?;
     Ok(report)
 }

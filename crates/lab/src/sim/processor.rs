@@ -1,12 +1,12 @@
 //! A peer's processor, which takes its time from a fixed table so that a run still repeats.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use muster_node::{Digest, Done, Peer, Time, UNHURRIED, Work};
+use muster_node::{Peer, Time, UNHURRIED, Work, count};
 use rand::RngExt;
 
 use super::host::SimInput;
+use crate::census::Memory;
 use crate::dice::Dice;
 
 /// The system's part of a wake, and of each datagram in and out, with the peer's own code for them.
@@ -25,7 +25,7 @@ pub(super) struct Processor {
     dice: Dice,
     turn_ends: Time,
     busy_until: Time,
-    remembered: BTreeSet<(Digest, u8)>,
+    remembered: Memory,
     /// What has come while it was busy, and when.
     pub waiting: Vec<(Time, SimInput)>,
 }
@@ -87,7 +87,9 @@ impl Processor {
     }
 
     pub fn spend(&mut self, now: Time, price: Duration) {
-        self.busy_until = self.free_at(now) + price.mul_f64(self.slowness);
+        let time = price.mul_f64(self.slowness);
+        count("CPU, µs", time.as_micros() as u64);
+        self.busy_until = self.free_at(now) + time;
     }
 
     /// Runs some of the peer's code, and charges for it.
@@ -96,10 +98,9 @@ impl Processor {
             return code();
         }
         let (result, done) = Work::count(code);
-        for Done { work, times, once_for } in done {
-            if once_for.is_none_or(|subject| self.remembered.insert((subject, work as u8))) {
-                self.spend(now, work.price() * times as u32);
-            }
+        for done in done {
+            let (work, times) = self.remembered.count(done);
+            self.spend(now, work.price() * times);
         }
         result
     }
