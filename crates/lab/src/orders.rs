@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use muster_node::{
     BranchId, Card, Config, DeviceId, Ending, Identity, Name, Phase, Probe, Random, Refusal,
-    Sabotage, Ticket,
+    Sabotage, Ticket, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -163,8 +163,8 @@ pub enum News {
     Ended(Ending),
     /// The answer to [`Chore::Invite`].
     Ticket(Option<PeerIndex>, Option<Ticket>),
-    /// An answer to [`Chore::Listen`].
-    Heard(PeerIndex),
+    /// An answer to [`Chore::Listen`]: the speaker, and when its frame was captured.
+    Heard(PeerIndex, Time),
     /// Whether the product holds its speech back.
     Held(bool),
     /// The device will not be expelled.

@@ -386,3 +386,29 @@ fn a_census_names_what_is_sealed_and_changes_nothing() {
     let named: u64 = counted.census.values().map(|it| it.datagrams).sum();
     assert!(named.abs_diff(sent) * 20 < sent, "{named} of {sent}");
 }
+
+/// Its own side hears a returner before it has a seat. One of them may get a seat only in a later view.
+#[test]
+fn a_returner_talks_until_its_own_side_has_heard_it_from_its_new_seat() {
+    let four_heals = "
+        duration_s = 28
+        peers = 24
+        network = { delay_ms = 25, jitter_ms = 10, loss_percent = 1 }
+        media = { frame_bytes = 80, talk = 'turns', talkers = 1, spurt_s = 4.7 }
+        calls = [{ name = 'net', count = 1, size = 24, from = '0-23' }]
+        step = [
+            { at_s = 1, do = 'split', sides = ['0-5', '6-23'] },
+            { at_s = 5, do = 'heal' },
+            { at_s = 7, do = 'split', sides = ['6-11', '0-5,12-23'] },
+            { at_s = 11, do = 'heal' },
+            { at_s = 13, do = 'split', sides = ['12-17', '0-11,18-23'] },
+            { at_s = 17, do = 'heal' },
+            { at_s = 19, do = 'split', sides = ['18-23', '0-17'] },
+            { at_s = 23, do = 'heal' },
+            { at_s = 0, do = 'network', who = '0,6,12,18', loss_percent = 5, loss_burst = 6 },
+        ]";
+    let scenario = Scenario::parse(four_heals, Some(71)).unwrap();
+    let report = Sim::new(scenario, Options { computing: 1.0, ..Options::default() }).run().check();
+    let waits = &report.timed.on_air_ms;
+    assert!(waits.count == 24 && waits.max < Some(2_500.0), "{waits:?}");
+}

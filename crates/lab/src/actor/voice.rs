@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use muster_node::{DeviceId, Frame, Time};
 
-use crate::orders::{Awaited, CallBrief};
-use crate::record::{self, PeerIndex};
+use crate::orders::{Awaited, CallBrief, News};
+use crate::record;
 
 /// A late speaker still sends this many frames, as from a sound card's buffer. The rest are lost.
 const BUFFERED_FRAMES: u32 = 4;
@@ -73,12 +73,12 @@ impl SyntheticVoice {
         self.awaited.extend(speakers.into_iter().map(|speaker| (speaker, now)));
     }
 
-    /// Names the speaker, if this is the frame that was awaited from it.
-    pub fn hear(&mut self, now: Time, device: &DeviceId, frame: &Frame) -> Option<PeerIndex> {
+    /// What to tell the director, if this is the frame that was awaited from it.
+    pub fn hear(&mut self, now: Time, device: &DeviceId, frame: &Frame) -> Option<News> {
         let at = self.awaited.iter().position(|(speaker, _)| speaker.device == *device)?;
         let (speaker, since) = self.awaited[at];
         let captured = record::capture_time(device, record::clock_sequence(frame));
         let counts = captured >= since && now - captured < speaker.within;
-        counts.then(|| self.awaited.swap_remove(at).0.peer)
+        counts.then(|| News::Heard(self.awaited.swap_remove(at).0.peer, captured))
     }
 }

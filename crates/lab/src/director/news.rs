@@ -24,7 +24,7 @@ impl Director {
             // A view stays committed though its proposer has died since.
             Dispatch::Call(call, News::Committed(lineup)) => self.committed(call, lineup),
             Dispatch::Call(call, news) if process == ProcessState::Up => {
-                let may_rename = !matches!(news, News::Heard(_));
+                let may_rename = !matches!(news, News::Heard(..));
                 self.news(call, peer, news);
                 if may_rename {
                     self.review_channel(call);
@@ -97,7 +97,7 @@ impl Director {
             }
             News::Ticket(Some(guest), ticket) => self.hand_over(call, guest, ticket),
             News::Ticket(None, ticket) => self.keep_ticket(call, ticket),
-            News::Heard(speaker) => self.heard(call, peer, speaker),
+            News::Heard(speaker, captured) => self.heard(call, (peer, speaker), captured),
             News::Held(held) => self.held(call, peer, held),
             News::Spared(device) => {
                 let peers = &self.cast.peers;

@@ -29,6 +29,10 @@ pub(super) struct TalkTurn {
 /// What stands between a peer and being on the air. Those who go away or out of reach don't count.
 pub(super) struct Remaining {
     unheard_by: BTreeSet<PeerIndex>,
+    /// Those who have heard it. Its own side of a split does so before it has a seat again.
+    heard_by: BTreeSet<PeerIndex>,
+    /// Only a frame that was captured since then shows that it is on the air.
+    counts_from: Time,
     unheard: BTreeSet<PeerIndex>,
     /// It does not talk. It needs the others to hold its key, and not to hear it.
     muted: bool,
@@ -56,8 +60,7 @@ impl Director {
         let mut others = self.cast.present(call, Member::listens);
         others.retain(|&other| other != peer);
         for &listener in others.iter().filter(|_| !muted) {
-            let speaker = self.speaker(call, peer, listener);
-            self.order(call, listener, Chore::Listen(vec![speaker]));
+            self.have_listen(call, listener, peer);
         }
         let talks =
             |other: &PeerIndex| self.cast.is(call, *other, |member| member.talking && !member.held);
@@ -66,8 +69,21 @@ impl Director {
         self.order(call, peer, Chore::Listen(speakers));
         let began_in = self.cast.calls[call].lineup().map(|lineup| (lineup.id, lineup.number));
         let unheard_by = others.into_iter().collect();
-        self.cast.member(call, peer).wait =
-            Some(Remaining { unheard_by, unheard, muted, began_in, keyed_in: None });
+        let (heard_by, counts_from, keyed_in) = Default::default();
+        self.cast.member(call, peer).wait = Some(Remaining {
+            unheard_by,
+            heard_by,
+            counts_from,
+            unheard,
+            muted,
+            began_in,
+            keyed_in,
+        });
+    }
+
+    fn have_listen(&mut self, call: CallIndex, listener: PeerIndex, speaker: PeerIndex) {
+        let speaker = self.speaker(call, speaker, listener);
+        self.order(call, listener, Chore::Listen(vec![speaker]));
     }
 
     /// A speaker who is held counts as not talking.
@@ -103,12 +119,21 @@ impl Director {
         }
     }
 
-    pub(super) fn heard(&mut self, call: CallIndex, listener: PeerIndex, speaker: PeerIndex) {
+    pub(super) fn heard(
+        &mut self,
+        call: CallIndex,
+        (listener, speaker): (PeerIndex, PeerIndex),
+        captured: Time,
+    ) {
         if let Some(wait) = &mut self.cast.member(call, listener).wait {
             wait.unheard.remove(&speaker);
         }
         if let Some(wait) = &mut self.cast.member(call, speaker).wait {
-            wait.unheard_by.remove(&listener);
+            if captured >= wait.counts_from {
+                wait.heard_by.extend(wait.unheard_by.take(&listener));
+            } else if wait.unheard_by.contains(&listener) {
+                self.have_listen(call, listener, speaker);
+            }
         }
         self.review_wait(call, listener);
         self.review_wait(call, speaker);
@@ -180,6 +205,12 @@ impl Director {
             |(id, view)| wait.began_in.is_some_and(|(then, newest)| then == id && view < newest);
         if wait.keyed_in.map(|(id, _)| id) != current.map(|(id, _)| id) {
             wait.keyed_in = current.filter(|current| !is_stale(*current));
+            if wait.keyed_in.is_some() && !wait.muted {
+                wait.counts_from = self.now;
+                let early = std::mem::take(&mut wait.heard_by);
+                wait.unheard_by.extend(&early);
+                early.into_iter().for_each(|listener| self.have_listen(call, listener, peer));
+            }
         }
         let state = &self.cast.calls[call];
         let member = &state.members[&peer];
