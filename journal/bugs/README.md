@@ -766,6 +766,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [`no_multicast` filled its radio on its own seed](no-multicast-fills-its-radio.md) | fixed |
 | [The checker said that a note was sent under an older view](note-sent-under-an-older-view.md) | fixed |
 | [The checker took a tie for knowledge of a notice](order-in-the-instant-of-a-notice.md) | fixed |
+| [The lab told a returner to stop talking before its wait could end](returner-told-to-stop-talking.md) | fixed |
 | [A test of the gateway failed when `rigctld` reset its connection](rigctld-resets-a-tests-connection.md) | fixed |
 | [Two tests of gateways waited for an event that they had thrown away](test-missed-a-gateway-s-first-event.md) | fixed |
 | [The check from outside raised two false alarms, and one of its rules hid a real one](two-false-alarms-from-outside.md) | fixed |
