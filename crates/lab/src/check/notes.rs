@@ -167,7 +167,11 @@ impl<'a> Post<'a> {
         let later = self.case.chain.commits.iter().filter(|it| it.at >= known.at);
         let ends = |(&reader, seat): (&CastIndex, &SeatFacts)| {
             let Witness { device, part, notes, .. } = &self.case.cast[reader];
-            let given = self.case.chain.get(branch_id, seat.since).unwrap_or(known).proposed;
+            // The view that gave the seat its stay.
+            let views = (seat.since..=known.id.number).rev();
+            let views = views.map_while(|number| self.case.chain.get(branch_id, number));
+            let same = views.take_while(|it| it.view.stay_of(device) == known.view.stay_of(device));
+            let Commit { proposed: given, id: since, .. } = *same.last().unwrap_or(known);
             let restarts = part.restarts.iter().filter(|(at, disk)| {
                 *at >= given && (!disk.is_whole() || part.full().touches(0..*at))
             });
@@ -175,7 +179,7 @@ impl<'a> Post<'a> {
                 part.deeds.iter().filter(|it| matches!(it.1, Deed::Leave(..))).map(|it| it.0);
             let saved = notes.iter().find(|it| {
                 it.branch_id == branch_id
-                    && matches!(it.note, Note::Saved(id) if id.number >= seat.since)
+                    && matches!(it.note, Note::Saved(id) if id.number >= since.number)
             });
             let leaves = later.clone().filter(|it| match it.view.stay_of(device) {
                 Some(stay) => {
