@@ -52,8 +52,7 @@ pub enum Purpose {
     Rekey,
     /// To begin this incarnation's first stay.
     Join,
-    /// To go on with this stay from a relative, or to begin it after a hang-up. Even if this incarnation has a
-    /// seat, in another stay.
+    /// To go on with this stay from a relative, or to begin it after a hang-up.
     Bring(StayId),
 }
 
@@ -111,10 +110,7 @@ impl Request {
     pub fn judge(&self, view: &View) -> Result<Admission, Objection> {
         let Claim { device, incarnation, basis, purpose, .. } = self.claim;
         let seat = view.seat(&device);
-        let rekey = match purpose {
-            Purpose::Bring(stay) => seat.is_some_and(|it| it.stay != stay),
-            _ => purpose == Purpose::Rekey,
-        };
+        let rekey = purpose == Purpose::Rekey;
         let since = seat.map(|seat| seat.since).or(view.absentee(&device).map(|gone| gone.since));
         if view.barred.contains(&device) {
             Err(Objection::Barred)
@@ -194,6 +190,15 @@ pub enum Act {
     },
     /// Close a ticket that is not open here: its signer has given it out in a relative, and is about to cancel.
     CloseGiven(DeviceId),
+    /// Keep the seat, its leaf and its vote, in another stay. Unlike a new seat, a leader can propose its own.
+    Restay {
+        /// The view that gave the seat.
+        since: ViewNumber,
+        /// The stay that the seat names.
+        from: StayId,
+        /// The one that the person is in.
+        to: StayId,
+    },
 }
 
 impl Act {
@@ -228,6 +233,9 @@ impl SignedAct {
         view.seat(&self.device).is_some_and(|seat| match self.act {
             Act::Leave { since, stay, .. } => (seat.since, seat.stay) == (since, stay),
             Act::StepOut(since) => seat.since == since,
+            Act::Restay { since, from, to } => {
+                (seat.since, seat.stay) == (since, from) && from != to
+            }
             Act::CancelTickets(ticket) | Act::CloseTickets(ticket) => {
                 view.tickets.contains(&ticket)
             }

@@ -62,6 +62,7 @@ impl Step {
         };
         let mut subjects: Vec<_> =
             self.changes.iter().flat_map(|change| change.subjects(view)).collect();
+        subjects.extend(self.changes.iter().filter_map(Change::restayer));
         subjects.sort_unstable();
         // The expelled count toward no majority, so two at once could leave none to be had.
         let expelled = self.expelled().filter(|device| view.seat(device).is_some()).count();
@@ -157,6 +158,14 @@ impl Change {
         }
     }
 
+    /// The device that it leaves its seat to, in another stay. That counts as the device's one change.
+    fn restayer(&self) -> Option<DeviceId> {
+        match self {
+            Change::Act(SignedAct { device, act: Act::Restay { .. }, .. }) => Some(*device),
+            _ => None,
+        }
+    }
+
     /// The people's yes that it rests on.
     pub fn mandate(&self) -> Option<&Mandate> {
         match self {
@@ -238,6 +247,10 @@ impl Change {
                     Act::OpenTicket { .. } => {}
                     Act::CloseGiven(ticket) => next.close_given(&ticket),
                     Act::LetIn(guest, link) => next.let_in(&guest, link),
+                    Act::Restay { to, .. } => {
+                        let seat = next.seats.iter_mut().find(|it| it.device == signed.device)?;
+                        Arc::make_mut(seat).stay = to
+                    }
                     Act::Leave { .. } | Act::CancelTickets(_) | Act::CloseTickets(_) => {}
                 }
             }

@@ -242,3 +242,20 @@ fn votes_ahead_need_a_long_list_few_views_and_few_changes() {
     assert!(allows(17, 2, 2));
     assert_eq!([allows(16, 2, 2), allows(17, 3, 2), allows(17, 2, 3)], [false; 3]);
 }
+
+#[test]
+fn a_seat_changes_its_stay_once_and_that_voids_its_leave() {
+    let (view, _) = call(3);
+    let identity = Identity::from_seed(&[1; 32]);
+    let act = |act| Change::Act(SignedAct::new(view.branch_id(), act, &identity));
+    let seat = view.seat(&identity.device()).unwrap();
+    let (since, from, to) = (seat.since, seat.stay, StayId([9; 4]));
+    let restay = act(Act::Restay { since, from, to });
+    let leave = act(Act::Leave { since, stay: from, former: None });
+    let next = step(&view, vec![restay.clone()]).apply(&view).unwrap();
+    assert_eq!(**next.seat(&seat.device).unwrap(), Seat { stay: to, ..Seat::clone(seat) });
+    assert!(step(&view, vec![restay.clone(), leave.clone()]).apply(&view).is_none());
+    for stale in [restay, leave] {
+        assert!(step(&next, vec![stale]).apply(&next).is_none());
+    }
+}

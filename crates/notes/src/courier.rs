@@ -57,8 +57,8 @@ pub struct Courier {
     keys: Vec<(ViewKey, Option<Time>)>,
     /// Those of the last views whose keys we have had, oldest first.
     audiences: VecDeque<Audience>,
-    /// The view that gave our seat, and when we first had a key in it.
-    seated: Option<(ViewNumber, Time)>,
+    /// The view that gave our seat, the stay that this names, and when we first had a key in both.
+    seated: Option<((ViewNumber, StayId), Time)>,
     sealed: u64,
     inbox: VecDeque<Arrival>,
     contacts: BTreeMap<DeviceId, Contact>,
@@ -245,8 +245,9 @@ impl Courier {
             let key = ViewKey { view: view.clone(), secret: secret.clone(), seat };
             self.audiences.drain(..(self.audiences.len() + 1).saturating_sub(MAX_AUDIENCES));
             self.audiences.push_back(Audience::of(now, &key));
-            let since = view.seats[usize::from(seat)].since;
-            self.seated = self.seated.filter(|it| it.0 == since).or(Some((since, now)));
+            let Seat { since, stay, .. } = *view.seats[usize::from(seat)];
+            let held = (since, stay);
+            self.seated = self.seated.filter(|it| it.0 == held).or(Some((held, now)));
             self.keys.push((key, until));
             self.stirred = true;
         }

@@ -1,9 +1,7 @@
 //! The branches that this device has come through, what it brings from them, and for which it answers knocks.
 
-use std::sync::Arc;
-
 use muster_base::{BranchId, DeviceId, Time};
-use muster_consensus::{MAX_ANCESTORS, Parting, Stay, StayId};
+use muster_consensus::{Act, MAX_ANCESTORS, Parting, Stay, StayId};
 use muster_net::{Fact, Jam, Net, Work};
 
 use super::Membership;
@@ -115,17 +113,15 @@ impl Membership {
         self.is_off_hook().then(|| self.notes.stay.current())
     }
 
-    /// That stay, if our seat names another.
-    pub(super) fn unlisted_stay(&self) -> Option<StayId> {
-        let seat = self.view()?.seat_of(self.me).filter(|_| !self.retired)?;
-        self.own_stay().filter(|it| *it != seat.stay)
-    }
-
-    /// Whether our seat is to be replaced, which takes another leader.
-    pub(super) fn makes_way(&self) -> bool {
-        let leads = |view: &Arc<View>| view.leader == self.me.0 && view.seats.len() > 1;
-        self.agenda.would_replace(self.me)
-            || self.unlisted_stay().is_some() && self.view().is_some_and(leads) && self.has_quorum()
+    /// Asks that our seat name that stay, if it names another.
+    pub(super) fn mend_stay(&mut self, view: &View) {
+        let seat = view.seat_of(self.me).filter(|_| !self.retired);
+        let wanted = seat.zip(self.own_stay()).filter(|(seat, stay)| seat.stay != *stay);
+        let act = wanted.map(|(seat, to)| Act::Restay { since: seat.since, from: seat.stay, to });
+        self.acts.withdraw(|it| matches!(it, Act::Restay { .. }) && Some(*it) != act);
+        if let Some(act) = act {
+            self.acts.sign(self.branch_id, act, &self.who.identity);
+        }
     }
 
     /// Whether `member` has just shown that its person is in this branch, in the stay of its seat.

@@ -1,6 +1,7 @@
 //! A text is for the stays that its author's view listed, whatever the views can record.
 
 use muster_lab::sim::Incident;
+use muster_node::Trace;
 
 use super::{held, texts};
 
@@ -105,4 +106,22 @@ fn a_leaver_whom_a_recovery_has_forgotten_stays_in_the_count() {
     call.make("3", "leave").advance(1_000).make("1-2", "kill").heal().restart("0-2", "intact");
     call.becomes_call_of("0-2", 9_000).advance(3_000);
     assert_eq!(held(&mut call, 0, |it| Some(it.count().1 + it.absent().count())), [3]);
+}
+
+/// Each leader once made way for another, who could give it a new seat, and who then made way too.
+#[test]
+fn a_whole_call_that_takes_its_hang_ups_back_keeps_its_seats_and_its_leader() {
+    let mut call = Incident::with_members(4);
+    let view = |call: &mut Incident| call.status(0).unwrap().view.unwrap();
+    let before = view(&mut call);
+    call.split(&["0-1", "2-3"]).advance(3_000).make("0-3", "leave").advance(700);
+    call.make("0-3", "join").advance(6_000).take_traces();
+    call.heal().advance(4_000).becomes_call_of("0-3", 1_000);
+    let after = view(&mut call);
+    for (old, new) in before.seats.iter().zip(&after.seats) {
+        assert!(old.since == new.since && old.stay != new.stay, "{old:?} became {new:?}");
+    }
+    assert!(!call.take_traces().iter().any(|it| matches!(it.1, Trace::Rare("handover"))));
+    call.make("0", "text").within(1_000, |call| (1..4).all(|it| texts(call, it).len() == 1));
+    call.finish();
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use muster_base::{Digest, Time, ms};
 use muster_consensus::{Step, Warrant};
+use muster_keys::Holder;
 use muster_net::{CROWD, Net};
 
 use crate::campaign::Campaign;
@@ -50,7 +51,7 @@ impl Membership {
     /// Whether only a new seat can give us the key, or a fresh leaf.
     pub(in crate::membership) fn needs_new_leaf(&self) -> bool {
         let still_wanted = |(view, seen): (&Arc<View>, &Arc<View>)| {
-            view.leader != self.me.0 && view.seat_of(self.me) == seen.seat_of(self.me)
+            view.leader != self.me.0 && leaf(view, self.me) == leaf(seen, self.me)
         };
         let views = self.view().zip(self.renewal.seen.as_ref()).filter(|_| self.renewal.unable);
         self.key.lost || (views.is_some_and(still_wanted) && self.intent.is_in())
@@ -113,10 +114,13 @@ impl Membership {
             chosen.is_some_and(|(chosen, _)| chosen.hash() == hash)
         };
         self.renewal.unable |= decided.is_some();
-        if seen.seat_of(self.me) != view.seat_of(self.me) || decided.is_some_and(won) {
+        if leaf(&seen, self.me) != leaf(view, self.me) || decided.is_some_and(won) {
             (self.renewal.exposed_at, self.renewal.unable) = (None, false);
         }
-        let left = seen.seats.iter().any(|seat| view.seat(&seat.device) != Some(seat));
+        let left = seen
+            .seats
+            .iter()
+            .any(|seat| leaf(view, (seat.device, seat.incarnation)) != Some(seat.since));
         if left || seen.number.next() < view.number {
             self.renewal.exposed_at.get_or_insert(now);
         }
@@ -133,4 +137,9 @@ impl Membership {
         self.renewal.proposed = next.map(|next| (next.number, next.hash()));
         true
     }
+}
+
+/// The view that gave `holder` its seat, and a leaf with it.
+fn leaf(view: &View, holder: Holder) -> Option<ViewNumber> {
+    view.seat_of(holder).map(|seat| seat.since)
 }
