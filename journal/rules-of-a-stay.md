@@ -12,7 +12,7 @@ The first four are the reader's, in `membership/src/own_book/stays.rs`. The last
 
 | Rule | What had broken it |
 | --- | --- |
-| The device says which stay it is in. If its seat names another it asks for a new seat, and meanwhile declines what is for that other | [Two stays](bugs/device-held-two-stays.md) |
+| The device says which stay it is in. If its seat names another it [has that mended](a-stay-changes-in-place.md), and meanwhile declines what is for that other | [Two stays](bugs/device-held-two-stays.md) |
 | No stay goes on after a hang-up, recorded or taken back | A seat that was kept, and a regroup from a branch that was hung up |
 | A disk asks only for the stay that its branch lists. A regroup still takes its word | [An old disk](bugs/leaver-on-an-old-disk-read-a-text.md), which stays open |
 | Nothing else ends one | A call that was opened beside an open request |
@@ -47,7 +47,7 @@ It leaves out presence and the author's two rules, which only the simulator's te
 
 - **Any status would do as a witness.** The sender in the dead spot was its own hub, and passed on what the others had said before the cut. The leaver took that for three witnesses. It had to be heard first-hand.
 - **A new stay for a restarted mover costs only a resend.** The directed tests, the model and 650 seeds agreed. One scenario's 200 seeds did not: the model has one branch at a time, and a mover has several.
-- **A leader can give itself a new seat.** It cannot, and the request waited for ever. It now makes way, as for a twin.
+- **A leader can give itself a new seat.** It cannot, and the request waited for ever. It then made way, as for a twin, which [cost more](a-stay-changes-in-place.md) than we thought.
 - **The last member is like any other.** Its hang-up ends the call within a moment or was none, and a test rightly demands that it keeps its seat.
 
 ## What no design can do

@@ -8,8 +8,8 @@ Area: messages. Status: fixed.
 
 **Cause.** The seat named one stay and the device wanted another, which it brought at its next return. The author took that for a hang-up.
 
-**Fix.** [The rules of a stay](../rules-of-a-stay.md): such a device asks for a new seat at once. A call that it opens has the stay of its open request.
+**Fix.** [The rules of a stay](../rules-of-a-stay.md): such a device [has its seat mended](../a-stay-changes-in-place.md) at once. A call that it opens has the stay of its open request.
 
 **Test.** `a_hang_up_that_was_taken_back_costs_no_later_text`, and the scenario `two_stays`.
 
-**Cost.** One more view after a hang-up that is taken back. A leader hands over for it.
+**Cost.** One more view after a hang-up that is taken back.
