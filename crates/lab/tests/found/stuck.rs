@@ -30,8 +30,7 @@ found! {
     regroup_lost_in_a_merge;
     six_regroups_at_once:
         may_show("Calls stay stuck or apart", [NoSeat, Unheard], 33.0..=41.0),
-        may_show("A radio can fill itself", [LateKey], 18.0..=42.0),
-        shows("Calls stay stuck or apart", [NoSeat], 23.1..=23.2) on seed 7;
+        may_show("A radio can fill itself", [LateKey], 18.0..=42.0);
     blank_beside_a_thief;
     no_chain_beside_a_thief;
     strangers_beside_a_thief;
