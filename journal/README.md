@@ -171,6 +171,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 
 | Entry | Status |
 | --- | --- |
+| [A seat changes its stay in place](a-stay-changes-in-place.md) | decided |
 | [The board keeps alerts as facts, and they go first](alerts-on-the-board.md) | decided |
 | [A count is of people, and not of heads](counting-by-name.md) | decided |
 | [An order's end is for good, and takes no room](ends-for-good.md) | decided |

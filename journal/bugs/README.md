@@ -43,6 +43,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [The only member whom all could reach was the last to found](last-founder-waits.md) | fixed |
 | [A leaver on an old disk took itself for the last member](last-member-by-an-old-disk.md) | fixed |
 | [A leader that heard only in bursts kept its place, and joins waited](leader-that-hears-in-bursts.md) | fixed |
+| [Leaders made way for each other, and nobody was seated](leaders-made-way-in-a-chain.md) | fixed |
 | [A leave was pursued for 2.5 s after its person had asked again](leave-pursued-after-asking-again.md) | fixed |
 | [Somebody who was cut off was live for an instant, when given a ticket](live-for-an-instant.md) | fixed |
 | [A vote that was lost carried in a regroup](lost-vote-carried-in-a-regroup.md) | fixed |
