@@ -97,8 +97,8 @@ pub(crate) struct Contact {
     pub may_be_deaf: Option<ViewNumber>,
     /// It has asked us for a seat. A request may be dated by a ticket, whose view its sender lacks.
     pub has_knocked: bool,
-    /// We have told it where the leader is.
-    pub introduced: bool,
+    /// Where we have told it that the leader is.
+    pub introduced: Option<SocketAddr>,
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
     seated_at: Option<Time>,
     /// When it last answered a ballot of ours, which shows as much as a beat.
@@ -567,7 +567,7 @@ impl Contact {
             met_at: now,
             may_be_deaf: None,
             has_knocked: false,
-            introduced: false,
+            introduced: None,
             seated_at: None,
             answered_at: None,
             deposed_at: None,

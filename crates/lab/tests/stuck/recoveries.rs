@@ -173,6 +173,19 @@ fn a_call_closes_though_its_members_meet_only_somebody_who_waits_for_a_seat() {
     });
 }
 
+/// Peer 3 first tells the others of the address that the leader had before.
+#[test]
+fn and_though_the_leader_is_the_last_to_reach_that_one() {
+    for_seeds(0..4, |seed| {
+        let (mut call, ticket) = crate::disks::call_of(4, seed);
+        call.command(3, Peer::leave).unwrap();
+        call.within(1_000, |call| call.members(0) == [0, 1, 2]);
+        call.advance(15).make("0-2", "kill").join("3", &ticket).make("0-2", "move");
+        call.restart("1-2", "intact").advance(4_000).restart("0", "intact");
+        call.within(6_000, |call| call.all_hear("0-2") && call.hears(3, 0));
+    });
+}
+
 #[test]
 fn nor_do_many_such_members_keep_the_one_who_can_found_it_waiting() {
     for_seeds(0..3, |seed| {
