@@ -317,6 +317,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [`doctor` passed a peer that reached nobody, or that hung](doctor-passes-a-lost-peer.md) | fixed |
 | [An empty `MUSTER_VIA` stopped the peer](empty-via.md) | fixed |
 | [Names and tickets left out IPv6](ipv6-left-out.md) | fixed |
+| [After a blackout, a member was told only of the leader's old address](leaders-old-address-spent-the-one-word.md) | fixed |
 | [Members who had moved took 17 s to find each other after a blackout](moved-before-a-blackout.md) | fixed |
 | [An idle member that changed address was dropped at once](mover-dropped-in-a-hurry.md) | fixed |
 | [A name was looked up once, before anything else](names-looked-up-once.md) | fixed |
