@@ -62,3 +62,4 @@ The rest only set their scene that way, and now have the missing yeses, or wait 
 ## What a tester found in it
 
 A tester (a model) broke it three ways on real processes: [returners who expelled without the lately dropped](bugs/returners-did-not-await-the-dropped.md), [noes that a recovery forgot](bugs/recovery-forgot-the-last-noes.md), and [a restart that awaited the long dead](bugs/restart-awaited-the-long-dead.md).
+Three more ways led to [a second rule](untimed-drops-count.md).

@@ -16,4 +16,4 @@ The same tester had a large call forget a no that had hung up, which only its si
 
 **Cost.** One message, only where members differ.
 
-**Not covered.** The subject's word is not taken, so its own sight of a drop protects it only if it leads. Yeses that all come within one round trip of the question can outrun the correction.
+**That was not enough.** The subject's word was not taken, and yeses that all came within one round trip outran the correction. Both are mended by [counting a drop that nobody has timed](../untimed-drops-count.md) (`returners_cannot_outrun_the_witness_of_a_drop`).

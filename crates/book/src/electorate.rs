@@ -2,6 +2,7 @@
 //!
 //! That is settled when the question is put, and travels with it. So whichever list is at hand when the answers
 //! are counted, after an outage, a regroup or half of a merge, it takes a majority of all who were asked.
+//! And whoever may have been asked counts, until somebody knows better. So to miss a word never makes fewer do.
 
 use std::collections::BTreeSet;
 
@@ -12,8 +13,12 @@ use serde::{Deserialize, Serialize};
 pub struct Electorate<D: Ord> {
     /// Who has said no. That outlasts a hang-up.
     pub noes: BTreeSet<D>,
+    /// Who has lately said no to the same. That outlasts a hang-up too, but is no answer to this question.
+    pub objectors: BTreeSet<D>,
     /// Who else was asked. Those with a seat need not be named.
     pub asked: BTreeSet<D>,
+    /// Who is missing, and for all that this device knows had only just dropped out.
+    pub untimed: BTreeSet<D>,
 }
 
 /// What the list at hand says of a device.
@@ -42,33 +47,56 @@ pub struct Count<D> {
 
 impl<D: Ord> Default for Electorate<D> {
     fn default() -> Self {
-        Self { noes: BTreeSet::new(), asked: BTreeSet::new() }
+        let (noes, objectors, asked, untimed) = Default::default();
+        Self { noes, objectors, asked, untimed }
     }
 }
 
 impl<D: Ord + Copy> Electorate<D> {
-    /// Adds what another device knows.
+    /// Adds what another device knows. What it does not know is no reason to await anybody.
     pub fn merge(&mut self, other: Self) {
         self.noes.extend(other.noes);
+        self.objectors.extend(other.objectors);
         self.asked.extend(other.asked);
+    }
+
+    /// Takes the word of an `other` device, which has seen our list, on the untimed. That never adds to the count.
+    pub fn time_by(&mut self, other: &Self) {
+        let timed = self.untimed.extract_if(.., |it| !other.untimed.contains(it));
+        self.asked.extend(timed.filter(|it| other.names().any(|name| name == it)));
+    }
+
+    /// Counts the untimed for good, as the question leaves the list whose members could have timed them.
+    pub fn await_the_untimed(&mut self) {
+        self.asked.append(&mut self.untimed);
     }
 
     /// Whether a [`Self::merge`] of `other` would add nothing.
     pub fn has_all_of(&self, other: &Self) -> bool {
-        other.noes.is_subset(&self.noes) && other.asked.is_subset(&self.asked)
+        other.noes.is_subset(&self.noes)
+            && other.objectors.is_subset(&self.objectors)
+            && other.asked.is_subset(&self.asked)
+    }
+
+    fn names(&self) -> impl Iterator<Item = &D> {
+        [&self.noes, &self.objectors, &self.asked, &self.untimed].into_iter().flatten()
     }
 
     /// With only the names that pass `test`.
     pub fn only(&self, test: impl Fn(&D) -> bool) -> Self {
         let only = |names: &BTreeSet<D>| names.iter().copied().filter(&test).collect();
-        Self { noes: only(&self.noes), asked: only(&self.asked) }
+        let [noes, objectors, asked, untimed] =
+            [&self.noes, &self.objectors, &self.asked, &self.untimed].map(only);
+        Self { noes, objectors, asked, untimed }
     }
 
     /// Notes the `members` of a list, and who has gone from it for good. A later list may not remember those.
     pub fn follow(&mut self, members: impl Iterator<Item = D>, find: impl Fn(&D) -> Whereabouts) {
         self.asked.extend(members);
         self.asked.retain(|it| matches!(find(it), Whereabouts::Seated | Whereabouts::Away));
+        self.untimed.retain(|it| find(it) == Whereabouts::Away && !self.asked.contains(it));
         self.noes.retain(|it| find(it) != Whereabouts::Barred);
+        self.objectors.retain(|it| find(it) != Whereabouts::Barred);
     }
 
     /// Counts a question about `subject` in a list with these `seats`, given each signed `answer`.
@@ -84,10 +112,12 @@ impl<D: Ord + Copy> Electorate<D> {
     ) -> Count<D> {
         let counts = |it: &D| match find(it) {
             Whereabouts::Away => true,
-            Whereabouts::Left => self.noes.contains(it),
+            Whereabouts::Left => self.noes.contains(it) || self.objectors.contains(it),
             Whereabouts::Seated | Whereabouts::Barred => false,
         };
-        let mut away = Vec::from_iter(self.noes.union(&self.asked).copied().filter(counts));
+        let mut away = Vec::from_iter(self.names().copied().filter(counts));
+        away.sort();
+        away.dedup();
         let (seated, all) = (seats.len(), seats.len() + away.len());
         let against = seats.filter(|it| it == subject || answer(it) == Some(false)).count()
             + away.iter().filter(|it| *it == subject || self.noes.contains(it)).count();

@@ -4,6 +4,8 @@
 //! move between branches one at a time, as in a merge that stops half way. Each branch counts with the product's
 //! [`Electorate`], and knows only what its own members have brought. A person answers as soon as they are asked.
 
+pub mod witnesses;
+
 use foldhash::HashSet;
 use muster_book::{Count, Electorate, Whereabouts};
 

@@ -493,7 +493,9 @@ pub fn tally(poll: &PollReport) -> String {
     let is_ours = poll.motion == crate::report::MotionReport::Expel
         && (poll.mine, poll.unasked, poll.carried) == (Some(true), false, None);
     let way_out = match is_ours && !poll.away.is_empty() {
-        true => " To go on without them, expel again after 30 s.",
+        true => {
+            " To go on without them, expel again after 30 s, or 5 minutes after a vote in which they said no."
+        }
         false => "",
     };
     format!("{reason}{yes} yes, {no} no, {needed} needed.{away}{way_out}{mine}")

@@ -6,6 +6,7 @@ mod merges;
 mod outages;
 mod regroups;
 mod restarts;
+mod witnesses;
 
 use muster_lab::sim::Incident;
 use muster_node::{Event, Peer, Poll};

@@ -147,8 +147,8 @@ impl Membership {
         Standing { view: view.number, left, asking: self.polls.asking(question.id, view) }
     }
 
-    /// Says whom a question awaits, if `member` has not `named` them all. It may have come since they dropped out,
-    /// and those who saw that may never answer.
+    /// Says whom a question awaits, if `member` has not `named` them all, or awaits some whom we have timed. It may
+    /// have come since they dropped out, and those who saw that may never answer.
     fn name_the_absent(
         &mut self,
         now: Time,
@@ -159,9 +159,10 @@ impl Membership {
         named: &Electorate<DeviceId>,
     ) {
         let (standing, seats) = (self.standing(now, view, question), view.seats.len());
-        let is_ours_to_say =
-            !question.upholds() && question.subject != self.me.0 && self.polls.is_open(question.id);
-        if !is_ours_to_say || named.has_all_of(&standing.asking.electorate) {
+        let ours = &standing.asking.electorate;
+        let is_news = !named.untimed.is_subset(&ours.untimed)
+            || question.subject != self.me.0 && !named.has_all_of(ours);
+        if !is_news || question.upholds() || !self.polls.is_open(question.id) {
             return;
         }
         let message = Message::Poll(question.clone(), PollWord::Still(standing));
@@ -185,6 +186,9 @@ impl Membership {
     ) -> bool {
         let is_open = view.seat(member).is_some_and(|seat| seat.since <= standing.view)
             && self.open_poll(now, question, standing.left);
+        if is_open && standing.view >= view.number {
+            self.polls.time_absences(question.id, &standing.asking.electorate);
+        }
         if is_open && *member != question.subject && !self.shuts_out(member) {
             self.polls.note_asking(question.id, standing.asking);
         }

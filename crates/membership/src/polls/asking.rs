@@ -51,6 +51,7 @@ impl Asked {
     /// As it leaves `view`, by a restart or a move. Those who were asked there may not all come along.
     pub fn leaving(mut self, view: &View) -> Self {
         self.asking.electorate.asked.extend(view.seats.iter().map(|it| it.device));
+        self.asking.electorate.await_the_untimed();
         self
     }
 }

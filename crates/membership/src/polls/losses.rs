@@ -14,8 +14,10 @@ use crate::tuning::POLL_LIFE;
 /// What a record keeps for the sake of later votes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Bygones {
-    /// So many of the newest view's absentees, from the newest, may have only just dropped out.
-    pub absentees: usize,
+    /// Who has lately dropped out, here or in a branch that we come from.
+    pub dropped: Vec<DeviceId>,
+    /// Whether others whom the newest view misses may have done so too.
+    pub has_untimed: bool,
     pub lost: Vec<(PollId, Occasion)>,
     /// Each subject of a vote that has lately failed, with one who said no.
     pub noes: Vec<(DeviceId, DeviceId)>,

@@ -158,6 +158,7 @@ impl PollTally {
     pub fn to_save(&self, view: &View, me: &DeviceId) -> Asked {
         let (question, mut asking) = (self.question.clone(), self.asking(view));
         asking.electorate.noes.clone_from(&self.asking.electorate.noes);
+        asking.electorate.objectors.clone_from(&self.asking.electorate.objectors);
         Asked { question, asking, ours: self.answer_of(me), among: view.seats.len() }
     }
 
