@@ -31,6 +31,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [A hang-up names a stay](stays.md) | decided |
 | [What a promise carries back](the-heirs-promises.md) | decided |
 | [One identity on two devices](twins.md) | decided |
+| [A drop that nobody has timed counts](untimed-drops-count.md) | decided |
 | [Counting votes at the entrant, and voting ahead](voting-ahead.md) | decided |
 | [Waits for a seat, after the hub](waits-for-a-seat.md) | decided |
 | [Whose answers count is settled when the question is put](whose-answers-count.md) | decided |

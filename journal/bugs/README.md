@@ -9,7 +9,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
-| [Two ways in which too few still expel](votes-that-still-shrink.md) | open |
 | [A shift that hung up in the order in which it came froze the call](shift-hangs-up-in-order.md) | partly fixed |
 | [A regroup or a merge made fewer yeses do, or lost them](a-move-made-fewer-yeses-do.md) | fixed |
 | [A pause passed for a queue, and a seat took 11 s](adopter-waited-for-its-seat.md) | fixed |
@@ -83,6 +82,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A newcomer who tried again could not be voted on for 10 s](two-votes-on-one-newcomer.md) | fixed |
 | [A vote was lost while somebody whose yes would carry it was away](vote-did-not-wait-for-the-undecided.md) | fixed |
 | [Votes that ended otherwise than their people had decided](votes-that-ended-wrongly.md) | fixed |
+| [Two ways in which too few still expelled](votes-that-still-shrink.md) | fixed |
 | [An entrant waited 3 s for a Welcome that all had erased](waiting-for-an-erased-welcome.md) | fixed |
 
 ## Splits, regroups and merges
