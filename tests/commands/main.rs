@@ -34,6 +34,7 @@ mod saved_homes;
 mod saving;
 mod side_by_side;
 mod sound;
+mod spares;
 mod support;
 mod terminal;
 mod tickets;

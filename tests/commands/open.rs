@@ -6,7 +6,6 @@ mod carriers;
 mod handsets;
 mod pipe;
 mod sound;
-mod spares;
 
 use std::thread;
 use std::time::{Duration, Instant};

@@ -16,6 +16,7 @@ pub(crate) const NOTICES: MirroredList<Notice> = MirroredList {
     first_format: lines,
     count: <[_]>::len,
     condense: None,
+    lasts: |_| true,
 };
 pub(crate) const BARS: MirroredList<Bar> = MirroredList {
     files: ["bars.copy", "bars"],
@@ -23,6 +24,7 @@ pub(crate) const BARS: MirroredList<Bar> = MirroredList {
     first_format: |_| None,
     count: Bar::count,
     condense: Some(Bar::condense),
+    lasts: Bar::lasts,
 };
 
 /// Each is encoded by itself, so that a write need not decode them all, and one of a later kind can be skipped.
@@ -32,6 +34,7 @@ pub(crate) const DEEDS: MirroredList<(OrgId, ByteBuf)> = MirroredList {
     first_format: |_| None,
     count: <[_]>::len,
     condense: None,
+    lasts: |_| true,
 };
 
 /// The deeds in that list.

@@ -1,7 +1,8 @@
 //! Lists that must never get shorter unnoticed, since they say whom to keep out.
 //!
 //! Each is kept twice, in the format of a record, which tells a torn append from damage. One whole
-//! copy mends the other. With none, the list is refused: to go on without it would open the door.
+//! copy mends the other, and two that have gone different ways are joined. With none, the list is
+//! refused: to go on without it would open the door.
 
 use std::io;
 
@@ -25,10 +26,12 @@ pub(crate) struct MirroredList<T> {
     pub version: u32,
     /// Reads the other as format 1 wrote it, if there is no spare.
     pub first_format: fn(&[u8]) -> Option<Vec<T>>,
-    /// How many have ever been added. Of two copies, that with more is the later.
+    /// How many have ever been added.
     pub count: fn(&[T]) -> usize,
     /// A much shorter list that says the same and has the same count, if there is one.
     pub condense: Option<Condense<T>>,
+    /// Whether condensing never drops it.
+    pub lasts: fn(&T) -> bool,
 }
 
 type Condense<T> = fn(&[T]) -> Option<Vec<T>>;
@@ -148,6 +151,12 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
         let copies = [self.parse(0, &files[0])?, self.parse(1, &files[1])?];
         let longest =
             copies.iter().flatten().map(|(items, _)| items).max_by_key(|it| (self.count)(it));
+        if let ([Some((spare, _)), Some((main, _))], Some(longest)) = (&copies, longest)
+            && [spare, main].iter().any(|it| self.beyond(longest, it).iter().any(self.lasts))
+        {
+            // The spare stays as it is when a backup is put back, so what the other has gained is later.
+            return Ok(([spare, self.beyond(spare, main)].concat(), [None, None]));
+        }
         let held = longest.cloned().or_else(|| match &files {
             [Found::Missing, Found::Missing] => Some(Vec::new()),
             [Found::Missing, Found::Bytes(old)] => (self.first_format)(old),
@@ -159,6 +168,17 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
         };
         let tails = copies.map(|copy| copy.filter(is_whole).map(|(_, tail)| tail));
         Ok((held, tails))
+    }
+
+    /// The end of `other`, after the last of its lasting items that `list` has in the same order.
+    fn beyond<'a>(&self, list: &[T], other: &'a [T]) -> &'a [T] {
+        let mut list = list.iter().map(wire::encode);
+        let lasting = other.iter().enumerate().filter(|(_, item)| (self.lasts)(item));
+        let shared = lasting.take_while(|(_, item)| {
+            let item = wire::encode(item);
+            list.any(|it| it == item)
+        });
+        &other[shared.last().map_or(0, |(at, _)| at + 1)..]
     }
 
     fn parse(&self, at: usize, file: &Found) -> Result<Option<(Vec<T>, Tail)>, StoreError> {

@@ -1,6 +1,6 @@
 //! A home's `calls/`, with the spare copies of its lists kept beside that folder.
 //!
-//! The longer copy of a list mends the other. So whoever puts back an older `calls/` brings back nobody who has been
+//! Each copy of a list mends the other. So whoever puts back an older `calls/` brings back nobody who has been
 //! barred or revoked since. See `journal/bugs/bar-lost-with-old-disks.md`.
 
 use std::io;

@@ -17,6 +17,11 @@ impl Bar {
         list.iter().map(count).fold(0, usize::saturating_add)
     }
 
+    /// Whether [`Self::condense`] always keeps it.
+    pub(crate) fn lasts(&self) -> bool {
+        !matches!(self.memento, Memento::Left(..) | Memento::Omitted(_))
+    }
+
     /// A list that says the same and has the same [`Self::count`], if that is much shorter.
     pub(crate) fn condense(list: &[Self]) -> Option<Vec<Self>> {
         let mut last = BTreeMap::new();
@@ -27,7 +32,7 @@ impl Bar {
         }
         let counts = |it: &&Self| match it.memento {
             Memento::Left(branch_id, view, _) => last[&(it.gate, branch_id)] == view,
-            _ => !matches!(it.memento, Memento::Omitted(_)),
+            _ => it.lasts(),
         };
         let mut rest = Vec::from_iter(list.iter().filter(counts).cloned());
         (list.len() - rest.len() >= FEWEST.max(rest.len())).then(|| {
@@ -53,6 +58,32 @@ mod tests {
 
     fn left(call: u8, view: u32) -> Bar {
         bar(0, Memento::Left(BranchId([call; 16]), ViewNumber(view), [call; 10]))
+    }
+
+    #[test]
+    fn copies_that_have_gone_different_ways_are_joined_once() {
+        let keep = |home: &std::path::Path, bars: &[Bar]| {
+            let kept = Vec::from_iter(bars.iter().cloned().map(Kept::Bar));
+            Store::new(Folder::open(home).unwrap()).keep(&kept).unwrap();
+            wire::encode(&BARS.peek(|file| std::fs::read(home.join(file))).unwrap())
+        };
+        let barred = |device| bar(device, Memento::Barred);
+        let hang_ups = Vec::from_iter((0..9).map(|view| left(2, view)));
+        let ways = [vec![barred(2)], vec![barred(3)], vec![barred(4), barred(5)], hang_ups];
+        for (earlier, later) in [(0, 1), (0, 2), (2, 0), (3, 0), (0, 3)] {
+            let [home, backup] = [earlier, later].map(|way| {
+                let home = tempfile::tempdir().unwrap();
+                keep(home.path(), &[&[barred(1)], &ways[way][..]].concat());
+                home
+            });
+            let put_back = || std::fs::copy(backup.path().join("bars"), home.path().join("bars"));
+            let lifted = [bar(1, Memento::Lifted)];
+            let all = [&[barred(1)], &ways[earlier][..], &ways[later], &lifted].concat();
+            put_back().unwrap();
+            assert_eq!(keep(home.path(), &lifted), wire::encode(&all), "{earlier}, {later}");
+            put_back().unwrap();
+            assert_eq!(keep(home.path(), &[]), wire::encode(&all), "{earlier}, {later} again");
+        }
     }
 
     #[test]

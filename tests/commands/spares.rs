@@ -18,7 +18,5 @@ fn a_notice_that_the_last_release_took_outlasts_a_longer_spare() {
         fs::copy(back.home.join("calls/notices"), ann.home.join(copy)).unwrap();
     }
     let held = ann.words(&["notice"]);
-    muster_known::issue("A second upgrade can lose a notice", "is lost", || {
-        assert!(held.contains("THIEF"), "the notice is lost");
-    });
+    assert!(["L1", "L2", "THIEF"].iter().all(|it| held.contains(it)), "{held}");
 }
