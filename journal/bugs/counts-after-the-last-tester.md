@@ -1,6 +1,6 @@
 # An order's count is complete with its sender alone, or never with a recorder
 
-Area: messages. Status: open.
+Area: messages. Status: partly fixed.
 
 **Found by** a tester (a model), with real processes, on `c31a6682`, too late for a fix. The causes are by reading.
 
@@ -8,4 +8,10 @@ Area: messages. Status: open.
 - A named team that has only a recorder reads "not heard from", though it has the order. That is new with the mend for moved teams.
 - The board keeps the callsign of an alert's sender who has since been revoked.
 
-No test shows these yet.
+**Fix, for the first two.** A named team counts as broken up once nobody belongs there but the sender, recorders and gateways. Its former members are then waited for. And a team is silent only if nothing at all has answered for it.
+
+Who belonged when the order was given is not kept. So where some of a team stay and answer, one who was moved off before getting the order is let off, as the manual says.
+
+**Tests.** `a_sender_whose_teammates_are_moved_before_they_get_it_does_not_complete_its_team` and `a_named_team_that_has_only_a_recorder_is_complete_once_that_has_the_order`. Both failed without the fix.
+
+**The third is open,** with no test. To take each poster's name afresh would not do: the alert's own sender posts it unmarked, so the name would go to and fro.

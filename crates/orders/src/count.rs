@@ -67,11 +67,16 @@ impl Count {
         let outside = sheets.get(&None).into_iter().flat_map(|it| it.lines.keys());
         let outside = BTreeSet::from_iter(outside.copied());
 
+        let may_answer = |who: &&Who| {
+            **who != sender && best.get(who).is_none_or(|it| it.1 != Answer::Unattended)
+        };
+
         let team = |channel: Option<&Channel>, belong: &BTreeSet<Who>, former: &BTreeSet<Who>| {
             let sheet = channel.and_then(|it| sheets.get(&Some(it.clone())));
             // A team that the order names is not made complete by being broken up.
             let is_named = !to.is_empty();
-            let belong = if is_named && belong.is_empty() { former } else { belong };
+            let is_broken_up = is_named && !belong.iter().any(|it| may_answer(&it));
+            let belong = if is_broken_up { &(belong | former) } else { belong };
             // Whoever has been taken off is let off, unless the order waits for them.
             let is_owed = |who: &&Who| {
                 !former.contains(who) || best.get(who).is_some_and(|it| it.1 == Answer::Has)
@@ -93,7 +98,7 @@ impl Count {
             let may_lack_some = unseen > 0 || !roll.knows_people || is_named && belong.is_empty();
             let state = match () {
                 _ if sheet.is_none() && seen.is_empty() => TeamState::Silent,
-                _ if is_named && people.is_empty() && unnamed == 0 => TeamState::Silent,
+                _ if is_named && seen.is_empty() && unnamed == 0 => TeamState::Silent,
                 _ if may_lack_some && unnamed == 0 && seen.keys().all(|it| *it == sender) => {
                     TeamState::Silent
                 }
@@ -121,11 +126,8 @@ impl Count {
             // Their cards may be newer than the sender's.
             let posted = listed(&teams);
             let unlisted = outside.difference(&posted).filter(|it| !revoked.contains(it));
-            let is_owing = |who: &&Who| {
-                **who != sender && best.get(who).is_none_or(|it| it.1 != Answer::Unattended)
-            };
             let rest =
-                BTreeSet::from_iter(unlisted.chain(&roll.unposted).filter(is_owing).copied());
+                BTreeSet::from_iter(unlisted.chain(&roll.unposted).filter(may_answer).copied());
             teams.extend((!rest.is_empty()).then(|| team(None, &rest, &nobody)));
         }
         teams.sort_by_key(|it| it.state);

@@ -116,6 +116,32 @@ fn a_team_that_is_moved_away_or_closed_has_not_thereby_acknowledged() {
 }
 
 #[test]
+fn a_sender_whose_teammates_are_moved_before_they_get_it_does_not_complete_its_team() {
+    let office = Office::new(HEAD);
+    let dee = office.member("D1");
+    let _post = dee.up(&[]);
+    dee.ask(&["order", "Go", "--to", "MED"]);
+    count(&dee, |it| it["acknowledged"] == 1);
+    dee.ask(&["assign", "DIV", "A1", "--only"]);
+    // A later order's count is made after this one's.
+    dee.ask(&["order", "Stay", "--to", "DIV"]);
+    let first = || dee.ask(&["order"])["orders"][0]["count"].take();
+    assert_eq!(states(&first()), json!([["MED", "silent", 1]]));
+}
+
+#[test]
+fn a_named_team_that_has_only_a_recorder_is_complete_once_that_has_the_order() {
+    let office = Office::new(&format!("{HEAD}Rec,R1,REP,\n"));
+    let [dee, rec] = ["D1", "R1"].map(|it| office.member(it));
+    let (_post, address) = dee.up(&[]);
+    let takes = rec.home.with_file_name("takes");
+    let args = ["join", "REP", "--via", &address, "--record", takes.to_str().unwrap()];
+    let _recorder = Process::spawn(crate::sound::peer(&rec, &args));
+    dee.ask(&["order", "Go", "--to", "REP"]);
+    count(&dee, |it| states(it) == json!([["REP", "complete", 0]]));
+}
+
+#[test]
 fn a_carrier_with_no_channel_is_not_waited_for() {
     let office = Office::new(&format!("{HEAD}Hub,H1,,\n"));
     let [dee, ann, hub] = ["D1", "A1", "H1"].map(|it| office.member(it));
