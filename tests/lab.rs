@@ -119,13 +119,6 @@ fn a_text_reaches_a_member_whose_old_disk_has_revived_an_ended_stay() {
 }
 
 #[test]
-fn a_sender_on_an_old_disk_gets_the_answers_to_its_order_again() {
-    muster_known::issue("A count can stay short", "has not counted", || {
-        Lab::start(&["search", "--seed=7000000271201340", "--deputies"]).ends_with(0);
-    });
-}
-
-#[test]
 fn a_search_outlives_a_seed_that_runs_too_long_and_its_shares_add_up() {
     let out = tempdir().unwrap();
     let files = ["a.json", "b.json"].map(|name| out.path().join(name));

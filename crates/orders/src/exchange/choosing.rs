@@ -25,8 +25,10 @@ impl<L: Copy + Ord> Exchange<L> {
         let live = BTreeSet::from_iter(shelf.live().map(|it| it.order.id()));
         let open = shelf.all().filter(|it| it.ended_by.is_none()).map(|it| it.order.id());
         let (open, mut links) = (BTreeSet::from_iter(open), Vec::new());
+        let (mut turned_up, last_epoch) = (BTreeSet::new(), self.counter);
         for (neighbour, role) in seats.chain(introducers).chain(clients) {
             let pal = self.pals.entry(neighbour.link).or_insert_with(|| {
+                turned_up.insert(neighbour.device);
                 self.counter += 1;
                 PenPal::new(neighbour, role, self.counter)
             });
@@ -36,6 +38,8 @@ impl<L: Copy + Ord> Exchange<L> {
             pal.keep_heard(|id| open.contains(&id) || self.fetches.is_open(id));
             links.push(neighbour.link);
         }
+        let older = self.pals.values_mut().filter(|it| it.epoch <= last_epoch);
+        older.filter(|it| turned_up.contains(&it.device)).for_each(PenPal::doubt);
         if links.len() < self.pals.len() {
             links.sort_unstable();
             self.pals.retain(|link, _| links.binary_search(link).is_ok());

@@ -50,7 +50,8 @@ pub(super) struct PenPal {
     pub window: Window,
     /// The tries since it was last heard.
     unanswered: u32,
-    heard_at: Time,
+    /// From when it is asked whether it is still there, if we count on it.
+    check_at: Time,
     patience: Duration,
 }
 
@@ -64,7 +65,7 @@ struct Flight {
 impl PenPal {
     pub fn new<L>(neighbour: &Neighbour<L>, role: Role, epoch: u64) -> Self {
         let Neighbour { device, organisation, is_present, is_trusted, .. } = *neighbour;
-        let (depends, theirs, holds, told, flight, unanswered, heard_at) = Default::default();
+        let (depends, theirs, holds, told, flight, unanswered) = Default::default();
         Self {
             device,
             organisation,
@@ -82,7 +83,7 @@ impl PenPal {
             flight,
             window: Window::default(),
             unanswered,
-            heard_at,
+            check_at: Time::default() + CHECK_EVERY,
             patience: PATIENCE[0],
         }
     }
@@ -104,12 +105,17 @@ impl PenPal {
         self.unanswered <= 1
     }
 
+    /// Its device has turned up on another link, so it may have restarted.
+    pub fn doubt(&mut self) {
+        self.check_at = Time::default();
+    }
+
     /// Notes a message in this epoch. False if it has forgotten what it was told.
     pub fn hear(&mut self, now: Time, epoch: u64) -> bool {
         if self.unanswered > TRIES {
             self.try_afresh();
         }
-        (self.heard_at, self.unanswered) = (now, 0);
+        (self.check_at, self.unanswered) = (now + CHECK_EVERY, 0);
         let remembers = self.theirs.get_or_insert((epoch, 0)).0 >= epoch;
         if !remembers {
             (self.theirs, self.flight, self.window) = (Some((epoch, 0)), None, Window::default());
@@ -184,7 +190,7 @@ impl PenPal {
         (is_counted_on, insists): (bool, bool),
     ) -> Option<(OrderMessage, Time)> {
         let last = self.flight.take();
-        let is_checked = self.unanswered > 0 || is_counted_on && now - self.heard_at >= CHECK_EVERY;
+        let is_checked = self.unanswered > 0 || is_counted_on && now >= self.check_at;
         if words.is_empty() && !is_checked || last.is_some() && !insists && !self.is_there() {
             return None;
         }

@@ -23,6 +23,10 @@ struct Device {
     /// Its introducer, if it has that in the place of a seat.
     via: Option<usize>,
     shown: Vec<String>,
+    /// What others know it by. Its number, until it restarts.
+    link: usize,
+    /// A session that it keeps with an introducer who has since restarted.
+    dead_session: Option<Neighbour<usize>>,
 }
 
 impl Mesh {
@@ -53,7 +57,7 @@ impl Mesh {
         for _ in 0..millis / 20 {
             self.now = self.now + ms(20);
             for (_, from, to, bytes) in self.air.extract_if(.., |it| it.0 <= self.now) {
-                let to = Some(&mut self.devices[to]).filter(|it| it.is_on);
+                let to = self.devices.iter_mut().find(|it| it.link == to && it.is_on);
                 to.into_iter().for_each(|it| it.exchange.handle(from, &bytes));
             }
             (0..self.devices.len()).for_each(|who| self.work(who));
@@ -67,7 +71,7 @@ impl Mesh {
             return;
         }
         let survey = it.exchange.wants_survey(now).then(|| self.survey(who));
-        let Device { shelf, exchange, shown, .. } = &mut self.devices[who];
+        let Device { shelf, exchange, shown, link, .. } = &mut self.devices[who];
         survey.into_iter().for_each(|survey| exchange.survey(now, shelf, survey));
         exchange.work(now, shelf, &|_| None, &|| false);
         while let Some(news) = shelf.poll_news() {
@@ -78,7 +82,7 @@ impl Mesh {
         while let Some((to, bytes)) = exchange.poll_message() {
             assert!(bytes.len() <= 1_000);
             let due = now + ms(5 + self.random.below(21) as u64);
-            self.air.extend((self.random.below(100) > 0).then_some((due, who, to, bytes)));
+            self.air.extend((self.random.below(100) > 0).then_some((due, *link, to, bytes)));
             self.sent += 1;
         }
     }
@@ -87,8 +91,8 @@ impl Mesh {
         let (organisation, via) = (self.office.id(), self.devices[who].via);
         let those = |are: &dyn Fn(usize, &Device) -> bool| {
             let all = self.devices.iter().enumerate().filter(|it| it.1.is_on && are(it.0, it.1));
-            Vec::from_iter(all.map(|(link, it)| Neighbour {
-                link,
+            Vec::from_iter(all.map(|(_, it)| Neighbour {
+                link: it.link,
                 device: it.id(),
                 organisation,
                 is_present: true,
@@ -108,7 +112,10 @@ impl Mesh {
         };
         Survey {
             teams: Vec::from_iter(via.is_none().then_some(team)),
-            introducers: those(&|other, _| Some(other) == via),
+            introducers: those(&|other, _| Some(other) == via)
+                .into_iter()
+                .chain(self.devices[who].dead_session)
+                .collect(),
             clients: those(&|_, it| it.via == Some(who)),
             posted: Vec::new(),
             name: name(),
@@ -138,7 +145,16 @@ impl Device {
         let card = office.card(&Person { name, callsign, channels: Vec::new() }, 0);
         let card = office.warrant(card, "orders watch".parse().unwrap(), &Teams::default());
         let (shelf, exchange) = (Shelf::new(card.identity().device()), Exchange::default());
-        Self { card, shelf, exchange, is_on: true, via: None, shown: Vec::new() }
+        Self {
+            card,
+            shelf,
+            exchange,
+            is_on: true,
+            via: None,
+            shown: Vec::new(),
+            link: number,
+            dead_session: None,
+        }
     }
 
     fn id(&self) -> DeviceId {
@@ -177,6 +193,7 @@ fn a_thousand_senders_and_watchers_take_no_room_and_a_sleeper_learns_of_every_en
     // Each gives ten orders and watches, alone. A few of those reach the sleeper, and the last cancel the first holder.
     for number in 0..1_000 {
         mesh.devices[post] = Device::new(&mesh.office, 10 + number);
+        mesh.devices[post].link = post;
         mesh.watch(post, true);
         let hand = |mesh: &mut Mesh, id, to: usize| {
             let paper = mesh.devices[post].shelf.offer(id).unwrap().signed();
@@ -227,6 +244,32 @@ fn whoever_comes_later_is_shown_the_orders_as_they_were_given() {
         mesh.devices[3].is_on = true;
         mesh.advance(4_000);
         mesh.devices.iter().for_each(|it| assert_eq!(it.shown, words));
+    }
+}
+
+#[test]
+fn a_sender_on_an_old_disk_gets_the_answers_again_though_its_old_session_lingers() {
+    for seed in 0..10 {
+        let mut mesh = Mesh::new(2, seed);
+        mesh.devices[1].via = Some(0);
+        let id = mesh.write(0, Some("Go"), None);
+        mesh.advance(2_000);
+        assert!(mesh.devices[1].shelf.acknowledge(id));
+        mesh.advance(1_000);
+        let has_answer = |mesh: &Mesh| {
+            let sheets = mesh.devices[0].shelf.get(id).unwrap().tally.teams.values();
+            let who = muster_org::Who::of(&mesh.devices[1].id());
+            sheets.filter_map(|it| it.lines.get(&who)).any(|it| it.answer.is_acknowledged())
+        };
+        assert!(has_answer(&mesh));
+
+        mesh.devices[1].dead_session = Some(mesh.survey(1).introducers[0]);
+        let sender = &mut mesh.devices[0];
+        (sender.link, sender.exchange) = (100, Exchange::default());
+        sender.shelf.count(id, |tally| !std::mem::take(tally).teams.is_empty());
+        assert!(!has_answer(&mesh));
+        mesh.advance(10_000);
+        assert!(has_answer(&mesh), "seed {seed}");
     }
 }
 
