@@ -375,12 +375,11 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
-| [An order's answers go to its sender's dead session](answers-go-to-a-dead-session.md) | open |
 | [An order that all have acknowledged is never complete](count-stays-short.md) | open |
-| [An order's count is complete with its sender alone, or never with a recorder](counts-after-the-last-tester.md) | open |
 | [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | open |
 | [A seated member on an old or empty disk is struck from a text](revived-stay-is-struck.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
+| [An order's count is complete with its sender alone, or never with a recorder](counts-after-the-last-tester.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
 | [The end of a shift swallowed an alert, or a request to stop](acts-during-the-end-of-a-shift.md) | fixed |
@@ -397,6 +396,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [An alert mistook its copies](alert-mistook-its-copies.md) | fixed |
 | [An alert stayed with somebody who could not take it](alert-stays-with-a-leaver.md) | fixed |
 | [An alert's position was lost or misdated, and a map kept a cleared alert](alerts-position-lost-or-misdated.md) | fixed |
+| [An order's answers go to its sender's dead session](answers-go-to-a-dead-session.md) | fixed |
 | [Over a satellite, a big board stopped filling and showed no alert](big-board-never-filled.md) | fixed |
 | [The board lost alerts, and kept a cancelled one](board-lost-an-alert.md) | fixed |
 | [A cancel after a hang-up told nobody](cancel-after-a-hang-up-told-nobody.md) | fixed |
@@ -713,7 +713,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
-| [A stale spare erases a notice](stale-spare-erases-a-notice.md) | open |
 | [Two builds shared a call, passed no alert, and did not say so](builds-that-cannot-exchange-alerts.md) | fixed |
 | [Confirmed, but not synced](confirmed-but-not-synced.md) | fixed |
 | [Agreeing to one loss agreed to any](consent-to-another-loss.md) | fixed |
@@ -733,6 +732,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A second `board` succeeded though its watch was still unsaved](second-board-hid-an-unsaved-watch.md) | fixed |
 | [What was shown or confirmed was not saved](shown-and-not-saved.md) | fixed |
 | [SIGTERM said that it had hung up, with the disk still behind](signal-outran-the-disk.md) | fixed |
+| [A stale spare erases a notice](stale-spare-erases-a-notice.md) | fixed |
 | [A stalled disk hung `leave` and `notice`](stalled-disk-hangs-commands.md) | fixed |
 | [A clean stop forgets a revocation](stop-forgets-a-deed.md) | fixed |
 | [Tickets kept version 5 beside wire 6](tickets-kept-their-version.md) | fixed |
