@@ -7,7 +7,8 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{DeviceId, Work, is_good_signature, wire};
+use crate::proven::is_good_evidence;
+use crate::{DeviceId, Work, is_good_signature, signature_claim, wire};
 
 /// A signing key. Clones share one copy of the secret.
 #[derive(Clone)]
@@ -40,11 +41,24 @@ impl Identity {
 
     /// Signs `purpose`, a zero byte and the encoded `value`.
     pub fn sign<T: Serialize + ?Sized>(&self, purpose: &str, value: &T) -> Signature {
+        self.sign_bytes(&wire::encode_for(purpose, value))
+    }
+
+    /// [`Self::sign`], for evidence that may come back to us. Then it [costs no check](DeviceId::attested).
+    pub fn attest<T: Serialize + ?Sized>(&self, purpose: &str, value: &T) -> Signature {
         let message = wire::encode_for(purpose, value);
+        let signature = self.sign_bytes(&message);
+        let claim = signature_claim(&self.device().0, &message, &signature.0);
+        is_good_evidence(claim, || true);
+        Work::Verify.note_once_for(claim, 0);
+        signature
+    }
+
+    fn sign_bytes(&self, message: &[u8]) -> Signature {
         Work::Sign.note(1);
-        let signature = self.0.pair.sign(&message);
+        let signature = self.0.pair.sign(message);
         // No other peer of this thread need check it.
-        is_good_signature(&self.device().0, &message, signature.as_ref(), || true);
+        is_good_signature(&self.device().0, message, signature.as_ref(), || true);
         Signature(signature.as_ref().try_into().expect("64-byte signature"))
     }
 }
@@ -65,9 +79,31 @@ impl DeviceId {
     ) -> bool {
         Work::Verify.note(1);
         crate::count(format_args!("checked {purpose}"), 1);
+        self.signed_bytes(&wire::encode_for(purpose, value), signature)
+    }
+
+    /// [`Self::signed`], for evidence, which comes by several paths: a request at the door, in a proposal and
+    /// in its repeats. The very same bytes are checked once. Voice never comes twice, and would crowd these out.
+    pub fn attested<T: Serialize + ?Sized>(
+        &self,
+        purpose: &str,
+        value: &T,
+        signature: &Signature,
+    ) -> bool {
+        crate::count(format_args!("shown {purpose}"), 1);
+        let message = wire::encode_for(purpose, value);
+        let claim = signature_claim(&self.0, &message, &signature.0);
+        let is_good = is_good_evidence(claim, || self.signed_bytes(&message, signature));
+        match is_good {
+            true => Work::Verify.note_once_for(claim, 1),
+            false => Work::Verify.note(1),
+        }
+        is_good
+    }
+
+    fn signed_bytes(&self, message: &[u8], Signature(signature): &Signature) -> bool {
         let key = UnparsedPublicKey::new(&ED25519, &self.0);
-        let (message, signature) = (wire::encode_for(purpose, value), &signature.0);
-        is_good_signature(&self.0, &message, signature, || key.verify(&message, signature).is_ok())
+        is_good_signature(&self.0, message, signature, || key.verify(message, signature).is_ok())
     }
 }
 

@@ -9,7 +9,11 @@ use crate::Digest;
 
 /// How many Ed25519 signatures the peers of one thread remember.
 const SHARED: usize = 1 << 16;
+/// How many signatures on [evidence](crate::DeviceId::attested) one peer remembers: a request for each
+/// seat of the largest call.
+pub const EVIDENCE_KEPT: usize = 512;
 
+thread_local!(static EVIDENCE: RefCell<Proven> = const { RefCell::new(Proven::new(EVIDENCE_KEPT)) });
 thread_local!(static SIGNATURES: RefCell<Option<Proven>> = const { RefCell::new(None) });
 
 /// The latest claims that have proved true. A claim is the hash of all that its check reads.
@@ -28,12 +32,21 @@ impl Proven {
     /// Whether `claim` is true. Unless it is known to be, `check` decides.
     pub fn holds(&mut self, claim: Digest, check: impl FnOnce() -> bool) -> bool {
         let holds = self.claims.contains(&claim) || check();
-        if holds && self.claims.insert(claim) {
-            self.oldest_first.push_back(claim);
-            let excess = self.oldest_first.len().saturating_sub(self.most);
-            self.oldest_first.drain(..excess).for_each(|old| _ = self.claims.remove(&old));
+        if holds {
+            self.insert(claim);
         }
         holds
+    }
+
+    /// Remembers a true `claim`, and gives whether it is new.
+    pub fn insert(&mut self, claim: Digest) -> bool {
+        let is_new = self.claims.insert(claim);
+        if is_new {
+            let excess = self.claims.len().saturating_sub(self.most);
+            self.oldest_first.drain(..excess).for_each(|old| _ = self.claims.remove(&old));
+            self.oldest_first.push_back(claim);
+        }
+        is_new
     }
 }
 
@@ -52,11 +65,20 @@ pub fn is_good_signature(
     signature: &[u8],
     check: impl FnOnce() -> bool,
 ) -> bool {
-    let claim = || Digest::of("muster signature", &[key, message, signature].map(Bytes::new));
     SIGNATURES.with_borrow_mut(|shared| match shared {
-        Some(proven) => proven.holds(claim(), check),
+        Some(proven) => proven.holds(signature_claim(key, message, signature), check),
         None => check(),
     })
+}
+
+/// Names all that the check of an Ed25519 signature reads.
+pub fn signature_claim(key: &[u8], message: &[u8], signature: &[u8]) -> Digest {
+    Digest::of("muster signature", &[key, message, signature].map(Bytes::new))
+}
+
+/// Whether `claim`, about a signature on evidence, is true. Unless this thread knows so, `check` decides.
+pub(crate) fn is_good_evidence(claim: Digest, check: impl FnOnce() -> bool) -> bool {
+    EVIDENCE.with_borrow_mut(|proven| proven.holds(claim, check))
 }
 
 #[cfg(test)]
@@ -71,6 +93,21 @@ mod tests {
         assert!((1..=3).all(|it| proven.holds(claim(it), || true)));
         let known = [0, 1, 2, 3].map(|it| proven.holds(claim(it), || false));
         assert_eq!(known, [false, false, true, true]);
+    }
+
+    #[test]
+    fn remembered_evidence_vouches_for_no_other_key_value_or_signature() {
+        let [ana, ben] = [1, 2].map(|it| Identity::from_seed(&[it; 32]));
+        let (one, two) = (ana.attest("test", &1), ana.sign("test", &2));
+        // The second time, whatever was remembered of the first is in play.
+        for _ in 0..2 {
+            assert!(ana.device().attested("test", &1, &one));
+            assert!(ana.device().attested("test", &2, &two));
+            assert!(!ben.device().attested("test", &1, &one));
+            assert!(!ana.device().attested("other", &1, &one));
+            assert!(!ana.device().attested("test", &2, &one));
+            assert!(!ana.device().attested("test", &1, &two));
+        }
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! Each names its call and the seat or view that it is about, so a replay changes nothing. Judging
 //! one needs only the view, never a clock, a secret or a local opinion.
 
+use std::sync::Arc;
+
 use muster_base::{BranchId, DeviceId, Digest, Identity, Incarnation, Name, Signature};
 use muster_org::Pass;
 use serde::{Deserialize, Serialize};
@@ -102,7 +104,7 @@ impl Request {
         identity: &Identity,
         voucher: Option<Voucher>,
     ) -> Self {
-        let signature = identity.sign("muster request", &(branch_id, &claim));
+        let signature = identity.attest("muster request", &(branch_id, &claim));
         Self { signature, voucher, pass: None, claim }
     }
 
@@ -140,12 +142,22 @@ impl Request {
             || self.voucher.is_some_and(|voucher| view.tickets.contains(&voucher.ticket))
     }
 
+    /// The same, for a step after `view`. A voucher decides nothing there unless it admits a newcomer, and
+    /// would cost every member its bytes and its check.
+    pub fn for_step(self: &Arc<Self>, view: &View) -> Arc<Self> {
+        let is_needed = self.judge(view) == Ok(Admission::Newcomer) && !view.takes_card(self);
+        match self.voucher.is_some() && !is_needed {
+            true => Arc::new(Self { voucher: None, ..Self::clone(self) }),
+            false => self.clone(),
+        }
+    }
+
     /// Whether the claim, and any voucher or pass, are well signed.
     pub fn is_signed(&self, charter: &Charter) -> bool {
         let branch_id = charter.branch_id;
         let passes = self.pass.as_ref().zip(charter.channel.as_ref());
         let device = &self.claim.device;
-        device.signed("muster request", &(branch_id, &self.claim), &self.signature)
+        device.attested("muster request", &(branch_id, &self.claim), &self.signature)
             && self.voucher.is_none_or(|voucher| voucher.is_for(device))
             && passes
                 .is_none_or(|(pass, (org, channel))| pass.admits(*org, &self.claim.device, channel))
@@ -224,7 +236,7 @@ impl SignedAct {
         Self {
             device: identity.device(),
             act,
-            signature: identity.sign("muster notice", &(branch_id, act)),
+            signature: identity.attest("muster notice", &(branch_id, act)),
         }
     }
 
@@ -260,7 +272,7 @@ impl SignedAct {
 
     /// Whether its device signed it, for `branch_id`.
     pub fn is_signed(&self, branch_id: BranchId) -> bool {
-        self.device.signed("muster notice", &(branch_id, self.act), &self.signature)
+        self.device.attested("muster notice", &(branch_id, self.act), &self.signature)
     }
 }
 
@@ -354,7 +366,7 @@ impl Question {
 
     /// Signs a person's yes or no.
     pub fn answer(&self, branch_id: BranchId, yes: bool, identity: &Identity) -> Signature {
-        identity.sign("muster opinion", &(branch_id, self, yes))
+        identity.attest("muster opinion", &(branch_id, self, yes))
     }
 
     /// Whether `member`, who is not the subject, gave this answer.
@@ -366,7 +378,7 @@ impl Question {
         signature: &Signature,
     ) -> bool {
         *member != self.subject
-            && member.signed("muster opinion", &(branch_id, self, yes), signature)
+            && member.attested("muster opinion", &(branch_id, self, yes), signature)
     }
 }
 

@@ -95,7 +95,7 @@ impl HangUp {
 impl Lesson {
     /// Signs, as a member of `view`.
     pub fn new(view: &View, hang_ups: Vec<HangUp>, names: Vec<Listing>, by: &Identity) -> Self {
-        let signature = by.sign(PURPOSE, &(view.branch_id(), view.number, &hang_ups, &names));
+        let signature = by.attest(PURPOSE, &(view.branch_id(), view.number, &hang_ups, &names));
         Self { teacher: by.device(), basis: view.number, hang_ups, names, signature }
     }
 
@@ -126,7 +126,7 @@ impl Lesson {
     /// Whether its teacher signed it for `branch_id`, and each leaver its own hang-up.
     pub fn is_signed(&self, branch_id: BranchId) -> bool {
         let said = (branch_id, self.basis, &self.hang_ups, &self.names);
-        self.teacher.signed(PURPOSE, &said, &self.signature)
+        self.teacher.attested(PURPOSE, &said, &self.signature)
             && self.hang_ups.iter().all(|it| it.is_signed(branch_id))
     }
 

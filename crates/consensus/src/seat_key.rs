@@ -73,7 +73,7 @@ impl SeatSecret {
     }
 
     pub fn sign<T: Serialize>(&self, statement: Statement<T>) -> Signature {
-        self.single.sign(PURPOSE, &statement)
+        self.single.attest(PURPOSE, &statement)
     }
 
     /// Signs as many do together.
@@ -113,7 +113,7 @@ impl Share {
 
 impl SingleKey {
     pub fn signed<T: Serialize>(&self, statement: Statement<T>, signature: &Signature) -> bool {
-        self.0.signed(PURPOSE, &statement, signature)
+        self.0.attested(PURPOSE, &statement, signature)
     }
 }
 

@@ -36,12 +36,12 @@ pub struct OpenTickets {
 impl Voucher {
     /// Signs for `holder`.
     pub fn new(ticket: &Identity, holder: &DeviceId) -> Self {
-        Self { ticket: ticket.device(), signature: ticket.sign(PURPOSE, holder) }
+        Self { ticket: ticket.device(), signature: ticket.attest(PURPOSE, holder) }
     }
 
     /// Whether the ticket signed for `holder`.
     pub fn is_for(&self, holder: &DeviceId) -> bool {
-        self.ticket.signed(PURPOSE, holder, &self.signature)
+        self.ticket.attested(PURPOSE, holder, &self.signature)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! That makes runs repeatable, and spares each process the slow start of AWS-LC's own generator.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
 use mls_rs_core::crypto::{
@@ -15,8 +15,10 @@ use mls_rs_crypto_hpke::context::{ContextR, ContextS};
 use mls_rs_crypto_hpke::dhkem::DhKem;
 use mls_rs_crypto_hpke::hpke::Hpke;
 use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
-use muster_base::{Random, Work, is_good_signature};
+use muster_base::{DeviceId, Random, Work, is_good_signature, signature_claim};
 use zeroize::Zeroizing;
+
+use crate::signers::Signers;
 
 /// The one cipher suite that Muster speaks.
 pub(crate) const CIPHER_SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
@@ -33,6 +35,7 @@ struct Parts {
     plain: AwsLcCipherSuite,
     curve: SeededCurve,
     hpke: Hpke<DhKem<SeededCurve, AwsLcHkdf>, AwsLcHkdf, AwsLcAead>,
+    signers: Mutex<Signers>,
 }
 
 impl Suite {
@@ -44,7 +47,7 @@ impl Suite {
             let kem = DhKem::new(curve.clone(), kdf, id as u16, id.n_secret());
             let hpke = Hpke::new(kem, kdf, AwsLcAead::new(CIPHER_SUITE));
             let plain = AwsLcCryptoProvider::new().cipher_suite_provider(CIPHER_SUITE)?;
-            Some(Parts { plain, curve, hpke })
+            Some(Parts { plain, curve, hpke, signers: Mutex::default() })
         };
         Self(Arc::new(parts().expect("AWS-LC has cipher suite 1")))
     }
@@ -52,6 +55,10 @@ impl Suite {
     /// Whether anything can be encrypted to `key`: not if it is a point of low order.
     pub fn can_seal_to(&self, key: &HpkePublicKey) -> bool {
         self.0.curve.dh(&vec![1; 32].into(), key).is_ok()
+    }
+
+    pub fn signers(&self) -> MutexGuard<'_, Signers> {
+        self.0.signers.lock().expect("no holder of this lock panics")
     }
 }
 
@@ -133,10 +140,22 @@ impl CipherSuiteProvider for Suite {
     }
 
     fn verify(&self, key: &SignaturePublicKey, signature: &[u8], data: &[u8]) -> Result<()> {
-        Work::Verify.note(1);
-        let check = || self.plain().verify(key, signature, data).is_ok();
-        let is_good = is_good_signature(key, data, signature, check);
+        let signer = DeviceId(key[..].try_into().map_err(|_| AwsLcCryptoError::InvalidKeyData)?);
+        let is_good = self.signers().holds(signer, signature_claim(key, data, signature), || {
+            Work::Verify.note(1);
+            let check = || self.plain().verify(key, signature, data).is_ok();
+            is_good_signature(key, data, signature, check)
+        });
         is_good.then_some(()).ok_or(AwsLcCryptoError::InvalidSignature)
+    }
+
+    /// Our own leaf comes back to us in a Welcome's tree.
+    fn sign(&self, key: &SignatureSecretKey, data: &[u8]) -> Result<Vec<u8>> {
+        Work::Sign.note(1);
+        let signature = self.plain().sign(key, data)?;
+        let own = *key.last_chunk().expect("a key that signs ends in its public half");
+        self.signers().holds(DeviceId(own), signature_claim(&own, data, &signature), || true);
+        Ok(signature)
     }
 
     forward! { plain:
@@ -164,7 +183,6 @@ impl CipherSuiteProvider for Suite {
         [Sign] fn kem_derive(ikm: &[u8]) -> Result<(HpkeSecretKey, HpkePublicKey)>;
         fn kem_public_key_validate(key: &HpkePublicKey) -> Result<()>;
         fn signature_key_derive_public(key: &SignatureSecretKey) -> Result<SignaturePublicKey>;
-        [Sign] fn sign(key: &SignatureSecretKey, data: &[u8]) -> Result<Vec<u8>>;
     }
 }
 

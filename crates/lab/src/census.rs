@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use muster_node::{
-    Action, Census, Counts, Digest, Done, Time, Work, Write, count, take_counts, variant_name,
+    Action, Census, Counts, Digest, Done, EVIDENCE_KEPT, Proven, Time, Work, Write, count,
+    take_counts, variant_name,
 };
 
 use crate::record::{Deed, Log};
@@ -69,13 +70,24 @@ impl Taker {
 }
 
 /// The results that one peer remembers, and so does not work out again.
-#[derive(Default)]
-pub(crate) struct Memory(BTreeSet<(Digest, u8)>);
+pub(crate) struct Memory {
+    evidence: Proven,
+    others: BTreeSet<(Digest, u8)>,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self { evidence: Proven::new(EVIDENCE_KEPT), others: BTreeSet::new() }
+    }
+}
 
 impl Memory {
     /// Counts `done`, unless it is remembered, and gives how often it was really done.
     pub fn count(&mut self, Done { work, times, once_for }: Done) -> (Work, u32) {
-        let is_new = once_for.is_none_or(|subject| self.0.insert((subject, work as u8)));
+        let is_new = once_for.is_none_or(|subject| match work {
+            Work::Verify => self.evidence.insert(subject),
+            _ => self.others.insert((subject, work as u8)),
+        });
         let times = if is_new { times as u32 } else { 0 };
         count(format_args!("work {work:?}"), times.into());
         (work, times)

@@ -80,7 +80,7 @@ impl Commission {
 
 impl ShortCommission {
     pub fn is_from(&self, organisation: OrgId, deputy: &DeviceId) -> bool {
-        organisation.signed(PURPOSE, &(deputy, self.callsign), &self.signature)
+        organisation.attested(PURPOSE, &(deputy, self.callsign), &self.signature)
     }
 }
 

@@ -76,7 +76,7 @@ impl Pass {
     pub fn is_signed(&self, organisation: OrgId, device: &DeviceId) -> bool {
         match &self.0 {
             PassBy::Office(outline, signature) => {
-                organisation.signed(PURPOSE, &(device, outline), signature)
+                organisation.attested(PURPOSE, &(device, outline), signature)
             }
             PassBy::Deputy(deputy, _, pass) => pass.is_for(organisation, deputy, device, None),
         }
@@ -103,7 +103,7 @@ impl FieldPass {
     ) -> bool {
         let said = (device, channel, self.period, self.rest);
         self.commission.is_from(organisation, deputy)
-            && deputy.signed(FIELD_PURPOSE, &said, &self.signature)
+            && deputy.attested(FIELD_PURPOSE, &said, &self.signature)
     }
 }
 

@@ -135,10 +135,11 @@ impl Membership {
         Some(Voucher::new(key, &occasion(knock, &self.me.0)))
     }
 
-    /// Whether `answer` holds such a proof, for a ticket that our view has open.
+    /// Whether `answer` is this branch's and holds such a proof, for a ticket that our view has open.
     pub(super) fn is_freshly_vouched(&self, answer: &Answer, knock: Digest) -> bool {
         self.view().zip(answer.voucher).is_some_and(|(view, voucher)| {
-            (!view.charter.ask || view.seat(&answer.device).is_some())
+            answer.branch_id == self.branch_id
+                && (!view.charter.ask || view.seat(&answer.device).is_some())
                 && !view.barred.contains(&answer.device)
                 && view.tickets.contains(&voucher.ticket)
                 && voucher.is_for(&occasion(knock, &answer.device))
