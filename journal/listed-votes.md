@@ -80,3 +80,21 @@ At `--computing 4`, seeds 806 to 809 then had a p50 of 223 to 234, and a p99 of 
 **The second trigger's own gain was not measured:** the runs without it, those at 1 and eight more with it were stopped unfinished after 75 s. The evidence for it is the first table. The 30 ms lie between a tablet's commit for 60 and a server's, and were not tuned.
 
 Making the driver count as the simulator did was the other way. Every busy leader would then be starved, which also lengthens its bundles and its deadlines.
+
+## Up to 31, whoever leads
+
+Both reasons against listed votes were reasons of size: a second datagram, and long downloads. A majority of 31 is 16 votes, or 1,024 bytes, which fit one datagram even through a relay.
+And the fewer the votes, the more they save: by the table's prices a member of 10 spends 0.3 ms on a view where it spent 1.9, and a member of 30 spends 0.9 for 2.1.
+Calls of 9 to 16 never listed their votes, even when starved, since the test for room was that of voting ahead, which begins at 17. The fleet has 290 calls of 7 to 30.
+
+So a leader of up to 31 now asks for Ed25519 whenever all have room. Simulated at `--computing 1`, in the 2 s after a heal, one run each, with [each signature checked once](checked-once.md):
+
+| | 30 calls of 7 to 12 | 10 calls of 15 to 30 |
+| --- | --- | --- |
+| BLS signatures made | 129, now 0 | 463, now 0 |
+| Pairings | 180, now 6 | 559, now 3 |
+| Ed25519 checked | 3,269, now 3,007 | 4,602, now 9,283 |
+| ms of priced cryptography in all | 584, now 257 | 1,586, now 648 |
+| Median ms to be on the air | 211, now 215 | 243, now 252 |
+
+It costs each member 230 to 930 bytes more for each view, on the wire and in the chain.

@@ -28,13 +28,17 @@ impl Membership {
         self.view().is_some_and(|view| has_room(now, net, view))
     }
 
-    /// The same, for a proposer, who asks that of all. A few may seem to share a site by chance, and a
-    /// call that has only just formed has yet to find its limits.
+    /// The same, for a proposer, who asks that of all.
     pub(super) fn all_have_room(&self, now: Time, net: &dyn Net) -> bool {
+        self.has_room_to_hurry(now, net) && self.links_have_room(now, net)
+    }
+
+    /// A few may seem to share a site by chance, and a call that has only just formed has yet to find its limits.
+    pub(super) fn links_have_room(&self, now: Time, net: &dyn Net) -> bool {
         let is_tight = |it: &&Reach| it.status.thin_kbit > 0 || net.way(now, &it.voice).abroad;
         let is_known = |it: &&Reach| it.seated_at.is_none_or(|at| now - at > DROP_AFTER);
         let seats = self.presence.seats();
-        self.has_room_to_hurry(now, net)
+        net.pressure(now).is_roomy()
             && seats.iter().filter(is_tight).count() <= FEW / 2
             && seats.iter().filter(is_known).count() > seats.len() / 3
     }

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use muster_base::Time;
-use muster_consensus::{Chosen, Proposal, Step, Tally, Warrant};
+use muster_consensus::{Chosen, MAX_LISTED, MAX_UNSUMMED, Proposal, Step, Tally, Warrant};
 use muster_net::{Fact, Net};
 
 use crate::campaign::{Campaign, Effort};
 use crate::membership::Membership;
 use crate::message::{Message, Paxos, Proposed};
 use crate::{Ballot, Seats, Trace, View, ViewNumber, Vote};
+
+/// The most members whose majority's Ed25519 votes fit one datagram, relayed or multicast.
+const LISTED_IN_A_DATAGRAM: usize = 31;
 
 impl Membership {
     pub(super) fn propose(
@@ -38,11 +41,14 @@ impl Membership {
         self.round.campaign = Campaign::Proposing(Effort::new(now, ballot), proposed, tally);
     }
 
-    /// Ed25519 votes trade bytes for processor time. That pays only if we are short of the one and all have
-    /// room for the other: see `journal/listed-votes.md`.
+    /// Ed25519 votes trade bytes for processor time. That pays if all have room for them, and either they
+    /// take no second datagram or we are short of time: see `journal/listed-votes.md`.
     pub(super) fn leaders_warrant(&self, now: Time, net: &dyn Net) -> Warrant {
         let pressure = net.pressure(now);
-        let pays = (pressure.starved || pressure.slow) && self.all_have_room(now, net);
+        let is_short = pressure.starved || pressure.slow;
+        let most = if is_short { MAX_LISTED } else { LISTED_IN_A_DATAGRAM };
+        let seats = self.presence.seats().len();
+        let pays = (MAX_UNSUMMED + 1..=most).contains(&seats) && self.links_have_room(now, net);
         if pays { Warrant::HurriedLeader } else { Warrant::Leader }
     }
 
