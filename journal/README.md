@@ -148,6 +148,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Sixty who all talk, on eight cores](a-busy-processor.md) | decided |
 | [Checking each signature once](a-quicker-lab.md) | decided |
 | [Fewer packets from a talker that is short of processor time](a-starved-talker.md) | decided |
+| [Each signature is checked once](checked-once.md) | decided |
 | [What a wake costs](cold-wakes.md) | decided |
 | [Counting a heal](counting-a-heal.md) | decided |
 | [Memory and work under churn](memory-under-churn.md) | decided |
