@@ -162,9 +162,9 @@ impl Dispatch {
             |it: &DeviceId| *it == people[deputy].device || self.acknowledged.contains(&(id, *it));
         let mut named = count.teams.iter().flat_map(|it| &it.acknowledged);
         let is_true = |digits: &String| {
-            people
-                .iter()
-                .any(|it| Who::of(&it.device).to_string() == *digits && has_answered(&it.device))
+            // A walk-in may have been enrolled again since, under a new key.
+            let answerers = self.acknowledged.iter().filter(|it| it.0 == id).map(|it| it.1);
+            answerers.chain([people[deputy].device]).any(|it| Who::of(&it).to_string() == *digits)
         };
         if let Some(who) = named.find(|it| !is_true(&it.device)) {
             return Some(format!("has {}, who has not acknowledged", who.name));
