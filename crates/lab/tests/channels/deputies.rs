@@ -333,6 +333,24 @@ fn an_assignment_lifts_no_bar() {
 }
 
 #[test]
+fn a_revocation_and_a_closing_are_not_refused_while_a_walk_in_is_awaited() {
+    let mut site = Incident::by_hand_with(4, "seed = 1\nnetwork.delay_ms = 10");
+    site.issue_cards("0-2", &[MED]).commission("0", &[]).show_lan("0-2", 0);
+    gather(&mut site, "0-2");
+    site.assign(0, "1", &[DIV], &[]).advance(SOON).split(&["0-2", "3"]);
+    assert!(!site.vouch(0, 3, vec![MED.parse().unwrap()]));
+    assert!(site.peer(0).unwrap().is_signing());
+    assert!(site.edit(0, PlanEdit::Revoke("K2".into())));
+    let lost = site.device(2);
+    site.within(1_000, |it| it.peer(1).unwrap().out(&lost).is_some());
+    assert!(site.edit(0, PlanEdit::Close(Vec::new())));
+    site.within(1_000, |it| it.peer(1).unwrap().plan().period() == 1);
+    // That card would have ended with its period.
+    site.heal().advance(SOON);
+    assert!(site.peer(3).unwrap().offered_card().is_none());
+}
+
+#[test]
 fn a_walk_in_is_verified_and_rung_until_the_period_is_closed() {
     for_seeds(0..4, |seed| {
         let mut site = Incident::by_hand_with(4, &format!("seed = {seed}\nnetwork.delay_ms = 10"));

@@ -131,9 +131,10 @@ impl Peer {
     }
 
     /// Changes the plan, as a deputy, and gives what that comes to. The first acts are signed at once, and the rest
-    /// for as long as [`Self::is_signing`]. Nothing is signed for a walk-in until their device has answered.
+    /// for as long as [`Self::is_signing`]. Meanwhile only a revocation or a closing is taken.
+    /// Nothing is signed for a walk-in until their device has answered.
     pub fn change_plan(&mut self, now: Time, edit: &PlanEdit) -> Result<Vec<Act>, DeskError> {
-        if self.is_signing() {
+        if self.is_signing() && !matches!(edit, PlanEdit::Revoke(_) | PlanEdit::Close(_)) {
             return Err(DeskError::Busy);
         }
         let mut random = self.random.fork();
@@ -144,6 +145,16 @@ impl Peer {
                 let code = newcomer.code.parse().expect("the draft has read it");
                 let offer = (offer, self.neighbours.introducers().to_vec());
                 self.walk_ins.offer(now, code, &offer, acts.clone(), random);
+            }
+            (PlanEdit::Revoke(_), _) => {
+                let behind = std::mem::take(&mut self.planning.unsigned);
+                self.begin_signing(now, acts.clone());
+                self.planning.unsigned.extend(behind);
+            }
+            (PlanEdit::Close(_), _) => {
+                // That card would end with the period.
+                self.walk_ins.withdraw_offer(now);
+                self.begin_signing(now, acts.clone());
             }
             _ => self.begin_signing(now, acts.clone()),
         }

@@ -73,6 +73,10 @@ impl WalkIns {
         self.offering.is_some()
     }
 
+    pub fn withdraw_offer(&mut self, now: Time) {
+        self.offering.iter_mut().for_each(|it| (it.due, it.until) = (now, now));
+    }
+
     pub fn offer(
         &mut self,
         now: Time,
