@@ -520,6 +520,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Pair again left a lost phone in the call](pair-again-leaves-the-lost-phone-in.md) | fixed |
 | [Joined or cut papers were taken in part, and a revoked card passed](papers-joined-or-cut.md) | fixed |
 | [A replacement card stayed off the channels where a twin had been](replacement-card-stayed-out.md) | fixed |
+| [A deputy's revocation or closing was refused while another change was under way](revocation-refused-behind-a-walk-in.md) | fixed |
 | [`org revoke` guessed](revoke-guesses.md) | fixed |
 | [`org revoke Max` revoked the holder of the callsign MAX](revoke-name-or-callsign.md) | fixed |
 | [A revoked device took a notice, and a restart forgot callsigns](revoked-device-took-a-notice.md) | fixed |
