@@ -29,11 +29,14 @@ Two tracers who did not write the code (models) took ten alarms:
 | 7000000271200086, …172, …217, …859 | The judge's. A walk-in acknowledged, and was then enrolled again under a new key. The judge knows only present keys |
 | 271100728, 271100954 | The judge's. The deputy was busy with a walk-in and refused the closing, which the judge ignores |
 
-Those three faults of the checks are not mended. **These alarms are not traced, and count as bugs:**
+The last of those verdicts was wrong: a closing may never be refused, so that is [the product's fault](bugs/revocation-refused-behind-a-walk-in.md), and is mended. The judge of counts now knows a walk-in's earlier keys. `outstayed` is as it was.
 
-- A text's count lacks readers: 100000271103355, 95000271101975, 30000271103385.
-- A count has somebody who has not acknowledged: five seeds, such as 7000000271201844, …202162, …202279 and …202740. They read like the walk-in's.
-- `stranded`: 271101829, 271103010, 7000000271201581, …201677 and …202456. They read like the refused closing.
+The other alarms were looked at later:
+
+- `stranded`: 271101829, 271103010, 7000000271201581, …201677 and …202456. Each has a refused step in its last seconds, as an unanswered walk-in is.
+- A count has somebody who has not acknowledged: 7000000271201844, …202162, …202279 and …202740. In each that is the walk-in, just after a later enrolment. The fifth seed was not kept.
+- All of those, and the seeds with deputies in the table, hold on `5b9a7b16`. Its timing differs too, so only the directed tests show the fixes.
+- A text's count lacks readers. On 100000271103355 a member is live for 7 s in a seat that names an ended stay, which is [this fault](bugs/revived-stay-is-struck.md) in kind. 95000271101975 and 30000271103385 **are not traced, and count as bugs.**
 
 ## The testers' reproductions
 
