@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Digest, IdMap, Incarnation, Time};
+use muster_base::{DeviceId, IdMap, Incarnation, Time};
 use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
 use muster_net::{CROWD, Fact, Health, Net, Role, Site};
@@ -29,6 +29,7 @@ use muster_net::{CROWD, Fact, Health, Net, Role, Site};
 pub(crate) use self::bulletin::Bulletin;
 use self::bulletin::{Publisher, Word};
 use self::chasing::Chase;
+use self::glancing::Surveyed;
 use self::hub::Hub;
 pub(crate) use self::hub::Pace;
 use self::sites::Sites;
@@ -50,8 +51,8 @@ pub(crate) struct Presence {
     seats: Vec<Reach>,
     /// The one before, whose room the next one takes.
     seats_before: Vec<Reach>,
-    /// When that was made and of which view, unless a bulletin has come since.
-    surveyed: Option<(Time, Digest)>,
+    /// `None` once the last no longer serves.
+    surveyed: Option<Surveyed>,
     /// No contact has shown a sign of a newer view.
     newest_sign: ViewNumber,
     hub: Hub,
@@ -379,6 +380,7 @@ impl Presence {
     /// Notes that `peer` has answered a ballot of ours.
     pub fn handle_answer(&mut self, now: Time, peer: &Incarnation) {
         self.contacts.entry(*peer).and_modify(|contact| contact.answered_at = Some(now));
+        self.notice(now, peer);
     }
 
     /// Whether the members that can vote and pass `counts` are a quorum.
@@ -524,14 +526,19 @@ pub(crate) fn has_quorum(
 }
 
 fn are_quorum(seats: &[Reach], doubted: &[DeviceId], counts: impl Fn(&Reach) -> bool) -> bool {
-    let voters = seats.iter().filter(|seat| counts(seat) && !doubted.contains(&seat.device));
-    2 * voters.count() > seats.len()
+    let mut voters = seats.iter().filter(|seat| counts(seat) && !doubted.contains(&seat.device));
+    voters.nth(seats.len() / 2).is_some()
 }
 
 impl Reach {
     /// Whether our own link to it has just worked both ways.
     pub fn is_near(&self) -> bool {
         self.own_silence < BEAT + PATIENCE
+    }
+
+    /// Whether its address is the seat's. A stranger comes to us, and must not hide that of the seated life.
+    fn is_home(&self) -> bool {
+        self.standing == Standing::Sure || self.has_taken_seat && !self.status.is(Flag::Stranger)
     }
 
     /// Whether it is there, and has not closed the call.

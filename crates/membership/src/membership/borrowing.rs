@@ -30,12 +30,15 @@ impl Membership {
             self.key.loan = None;
             return;
         }
+        if !(self.key.lost || self.key_is_late(now)) {
+            return;
+        }
         let lends = |seat: &&Reach| seat.holds_key() && seat.device != self.me.0;
         let mut lenders: Vec<_> = self.presence.seats().iter().filter(lends).collect();
         // Whoever has just answered us is surely alive.
         lenders.sort_by_key(|seat| !seat.is_near());
         let near = lenders.partition_point(|seat| seat.is_near());
-        if lenders.is_empty() || !(self.key.lost || self.key_is_late(now)) {
+        if lenders.is_empty() {
             return;
         }
         let loan = self.key.loan.get_or_insert_with(|| Loan {

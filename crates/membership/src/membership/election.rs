@@ -103,24 +103,34 @@ impl Membership {
         // Whoever has missed a beat and its probes may have died with the leader.
         // With no fresh bulletin all would seem to have, and each would take itself for the best.
         // So they would with that of a stand-in who has yet to hear most.
-        let informed = self.presence.is_informed(now)
+        let informed = replaced
+            && self.presence.is_informed(now)
             && self.presence.has_quorum(|seat| self.presence.is_prompt(seat));
         let hub = self.presence.hub();
         let present = |seat: &SeatIndex| {
             let reach = self.presence.reach(*seat);
-            let heard = !(reach.deposed || (replaced && informed))
+            let heard = !(reach.deposed || informed)
                 || *seat == me
                 || hub == Some(reach.device)
                 || self.presence.is_prompt(reach);
             (reach.in_touch || *seat == me) && if *seat == leader { !suspected } else { heard }
         };
-        let mut candidates: Vec<_> = (0..view.seats.len() as SeatIndex).filter(present).collect();
         let senior = self.first_in_line(view, leader);
-        candidates.sort_by_key(|seat| {
-            let reach = self.presence.reach(*seat);
-            let is_passed = *seat < senior || senior > 0 && !reach.has_taken_seat;
-            (Handicap::of(reach, &unfit), *seat != leader, is_passed)
-        });
+        // Nearly all are as fit as can be, and so are in order already.
+        let (mut candidates, mut others) = (Vec::with_capacity(view.seats.len()), Vec::new());
+        let fittest = (Handicap::default(), true, false);
+        for seat in (0..view.seats.len() as SeatIndex).filter(present) {
+            let reach = self.presence.reach(seat);
+            let is_passed = seat < senior || senior > 0 && !reach.has_taken_seat;
+            match (Handicap::of(reach, &unfit), seat != leader, is_passed) {
+                rank if rank == fittest => candidates.push(seat),
+                rank => others.push((rank, seat)),
+            }
+        }
+        others.sort_unstable();
+        let (before, after) = others.split_at(others.partition_point(|it| it.0 < fittest));
+        candidates.splice(..0, before.iter().map(|it| it.1));
+        candidates.extend(after.iter().map(|it| it.1));
 
         let sure = |seat| self.presence.reach(seat).standing == Standing::Sure;
         let contested = candidates[0] != leader || !sure(leader);
@@ -155,11 +165,12 @@ impl Membership {
     /// Those who are being expelled, the revoked and the excluded: a leader draws the next ticket's secret.
     /// And one who will not keep it from the excluded.
     pub(super) fn unfit_to_lead(&self, view: &View) -> Vec<DeviceId> {
-        let revoked = view
-            .seats
-            .iter()
-            .map(|seat| seat.device)
-            .filter(|it| self.has_no_say(it) || self.excludes(it));
+        let seats = match self.knows_of_anybody_out() {
+            true => &view.seats[..],
+            false => view.seat(&self.me.0).map(std::slice::from_ref).unwrap_or_default(),
+        };
+        let revoked = seats.iter().map(|it| it.device);
+        let revoked = revoked.filter(|it| self.has_no_say(it) || self.excludes(it));
         let uninformed = self.enrolment.vain_draws.unfit_leader();
         self.being_expelled(view).into_iter().chain(revoked).chain(uninformed).collect()
     }

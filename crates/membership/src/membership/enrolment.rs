@@ -177,6 +177,14 @@ impl Membership {
             || self.tip_about(device).is_some()
     }
 
+    /// Whether any device may be [warned of](Self::warning_of) or [excluded](Self::excludes).
+    pub(super) fn knows_of_anybody_out(&self) -> bool {
+        let Enrolment { notices, warnings, exclusions, .. } = &self.enrolment;
+        exclusions.are_possible(notices)
+            || warnings.held.summary().count > 0
+            || !exclusions.tips.is_empty()
+    }
+
     /// Whether it would still do so, if `device` were given a seat for this `pass`.
     pub(super) fn plan_refuses(&self, device: &DeviceId, pass: Option<&Pass>) -> bool {
         self.plan_setting().is_some_and(|it| self.enrolment.exclusions.refuses(it, device, pass))

@@ -326,8 +326,9 @@ impl Membership {
     /// Whether a majority of the newest view is known to have saved it.
     pub(super) fn is_settled(&self) -> bool {
         let seats = self.presence.seats().iter();
-        self.view()
-            .is_some_and(|it| seats.filter(|seat| has_saved(seat, it)).count() >= it.majority())
+        self.view().is_some_and(|it| {
+            seats.filter(|seat| has_saved(seat, it)).nth(it.majority() - 1).is_some()
+        })
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, IdMap, Time};
 use muster_net::Site;
 
-use super::Presence;
+use super::{Presence, Reach};
 use crate::View;
 use crate::message::Status;
 use crate::tuning::FEW;
@@ -43,6 +43,19 @@ impl Presence {
     pub(super) fn is_abroad(&self, device: &DeviceId) -> bool {
         let own = self.hub.me().and_then(|me| self.site_of(&me));
         self.site_of(device).is_some_and(|it| Some(it) != own && self.sites.large.contains(&it))
+    }
+
+    /// Whether the survey made `at` that time found all of the site of `seat` silent.
+    pub(super) fn was_lost_with_site(&self, seat: &Reach, at: Time) -> bool {
+        seat.home.is_some_and(|site| self.sites.lost_at.get(&site) == Some(&at))
+    }
+
+    /// Whether it bears on others that `seat` now says it is at `site`. A bulletin leaves out a site that
+    /// nobody shares, so what is said of such a one changes all the time.
+    pub(super) fn changes_sites(&self, seat: &Reach, site: Option<Site>) -> bool {
+        let is_at_either = |it: &Reach| it.home.is_some() && [site, seat.home].contains(&it.home);
+        site != seat.home
+            && self.seats.iter().any(|it| it.device != seat.device && is_at_either(it))
     }
 
     /// Notes where each seat is, and counts the absence of a site's members from its last word.
