@@ -151,6 +151,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Each signature is checked once](checked-once.md) | decided |
 | [What a wake costs](cold-wakes.md) | decided |
 | [Counting a heal](counting-a-heal.md) | decided |
+| [Glances in place of surveys](glances.md) | decided |
 | [Memory and work under churn](memory-under-churn.md) | decided |
 | [One late member is no queue](one-late-member.md) | decided |
 | [Two slow commands](slow-commands.md) | decided |
