@@ -48,11 +48,14 @@ fn busy_camp_stays_full() {
     });
 }
 
+/// Most seeds show it, so it is mended only when its own and eight others hold.
 #[test]
 fn slow_site_is_outrun() {
     muster_known::issue("A radio can fill itself", "is still full", || {
-        let report = crate::play(crate::load("slow_site_is_outrun", None));
-        let air = &report.radios[0].air_by_second;
-        assert!(air[8] < 90.0, "the radio is still full: {air:?}");
+        for seed in [None].into_iter().chain((1..=8).map(Some)) {
+            let report = crate::play(crate::load("slow_site_is_outrun", seed));
+            let air = &report.radios[0].air_by_second;
+            assert!(air[8] < 90.0, "the radio is still full: {air:?}");
+        }
     });
 }
