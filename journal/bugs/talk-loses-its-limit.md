@@ -1,6 +1,6 @@
 # One `talk` takes away the limit of another
 
-Area: screens. Status: open.
+Area: screens. Status: fixed.
 
 **Found by** a tester (a model), with real processes, in 3 runs of 3.
 
@@ -8,4 +8,6 @@ Area: screens. Status: open.
 
 **Cause.** The call has one `talk_limit`, which the last command overwrites (`crates/session/src/session/orders.rs`). It belongs with each command's waiter.
 
-**Test.** `a_talk_keeps_its_limit_once_another_with_none_has_stopped` in `tests/commands/open/sound.rs` is expected to fail.
+**Fix.** Each command carries its own limit, and the microphone closes once no running command holds it open.
+
+**Test.** `a_talk_keeps_its_limit_once_another_with_none_has_stopped`, which was marked as failing.

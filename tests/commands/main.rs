@@ -24,6 +24,7 @@ mod open;
 mod orders;
 mod organisation;
 mod page;
+mod quiet;
 mod recorder;
 mod records;
 mod replay;

@@ -5,7 +5,6 @@ mod board;
 mod carriers;
 mod handsets;
 mod pipe;
-mod sound;
 
 use std::thread;
 use std::time::{Duration, Instant};

@@ -1,6 +1,6 @@
 //! Those who read the reports. None of them can hold up audio.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Deref;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Weak};
@@ -53,7 +53,8 @@ pub enum Until {
     Moved(Time),
     /// The same, once the disk has shown by this time that it could save one.
     Tried(Time),
-    Muted,
+    /// The microphone is closed. A `talk` with a limit does not keep it open beyond that time.
+    Muted(Option<Time>),
     /// The message with this number has gone out.
     Said(u64),
     Ended,
@@ -92,8 +93,9 @@ impl Readers {
 
     pub fn wait(&mut self, waiter: Waiter) {
         // A `talk` that has gone stays until its microphone is closed, and a `regroup` until the disk is tried.
-        self.waiters
-            .retain(|it| matches!(it.until, Until::Muted | Until::Tried(_)) || it.sink.is_read());
+        self.waiters.retain(|it| {
+            matches!(it.until, Until::Muted(_) | Until::Tried(_)) || it.sink.is_read()
+        });
         self.waiters.push(waiter);
     }
 
@@ -125,12 +127,15 @@ impl Readers {
         self.waiters.iter().filter(|waiter| waiter.until == until).map(|w| w.call).collect()
     }
 
-    /// Those in which every such command has been stopped.
-    pub fn abandoned(&self, until: Until) -> Vec<CallId> {
-        let is_running = |it: &Waiter| it.until == until && !it.sink.is_abandoned();
-        let mut calls = self.awaited(until);
-        calls.retain(|call| !self.waiters.iter().any(|it| it.call == *call && is_running(it)));
-        calls
+    /// For each call in which a `talk` waits: the limits of those that have not been stopped.
+    pub fn talks(&self) -> BTreeMap<CallId, Vec<Option<Time>>> {
+        let mut talks = BTreeMap::<_, Vec<_>>::new();
+        for Waiter { call, until, sink } in &self.waiters {
+            if let Until::Muted(limit) = *until {
+                talks.entry(*call).or_default().extend((!sink.is_abandoned()).then_some(limit));
+            }
+        }
+        talks
     }
 
     /// Whether any report would be read. That of a large call takes long to make.
@@ -173,7 +178,7 @@ impl Readers {
         let finished = self.waiters.extract_if(.., |waiter| {
             let finishes = match (waiter.until, &*report) {
                 _ if waiter.call != branch_id.call_id() => return false,
-                (_, Report::Refused { .. }) | (Until::Muted, Report::Held { .. }) => false,
+                (_, Report::Refused { .. }) | (Until::Muted(_), Report::Held { .. }) => false,
                 (Until::Ended, Report::Unsent { .. }) => false,
                 (Until::Counted((subject, first), _), Report::Poll(poll))
                     if poll.mine.is_some()
@@ -189,8 +194,8 @@ impl Readers {
                 }
                 (Until::Seated, Report::View(_))
                 | (Until::Ticket(_), Report::Ticket { .. })
-                | (Until::Muted, Report::Microphone { open: false, .. })
-                | (Until::Ended | Until::Muted, Report::Ended { .. }) => true,
+                | (Until::Muted(_), Report::Microphone { open: false, .. })
+                | (Until::Ended | Until::Muted(_), Report::Ended { .. }) => true,
                 _ => return false,
             };
             waiter.sink.send(report.clone());
@@ -246,9 +251,9 @@ impl Readers {
     }
 
     /// Lets go of the commands that wait for this in `branch_id`, with nothing more to tell them.
-    pub fn dismiss(&mut self, branch_id: BranchId, until: Until) {
+    pub fn dismiss(&mut self, branch_id: BranchId, is_it: impl Fn(Until) -> bool) {
         let done =
-            self.waiters.extract_if(.., |it| it.call == branch_id.call_id() && it.until == until);
+            self.waiters.extract_if(.., |it| it.call == branch_id.call_id() && is_it(it.until));
         self.answered.extend(done.map(|waiter| waiter.sink));
     }
 

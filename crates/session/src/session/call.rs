@@ -48,8 +48,6 @@ pub struct ShownCall {
     pub is_unasked: bool,
     /// What to say at its end, if the plan has made the peer hang up its last call.
     pub put_out: Option<Refusal>,
-    /// When the `talk` that was last typed ends by itself.
-    pub talk_limit: Option<Time>,
     /// When this peer's urgent press ends at the latest.
     pub urgent_until: Option<Time>,
     /// Whether no frame of that press has gone out yet.
@@ -139,7 +137,6 @@ impl ShownCall {
             muted: false,
             is_unasked: false,
             put_out: None,
-            talk_limit: None,
             urgent_until: None,
             is_urgent_unsent: false,
         }

@@ -134,7 +134,7 @@ impl Session {
         })
     }
 
-    fn level_of(&self, call: &ShownCall) -> Level {
+    pub(super) fn level_of(&self, call: &ShownCall) -> Level {
         call.channel.as_ref().map(|channel| self.level(channel)).unwrap_or_default()
     }
 

@@ -238,7 +238,7 @@ impl Session {
             if let Some(waiter) = self.audience.waiter(until) {
                 waiter.sink.send(report);
             }
-            self.audience.dismiss(branch_id, until);
+            self.audience.dismiss(branch_id, |it| it == until);
         }
     }
 
@@ -273,7 +273,7 @@ impl Session {
             if let Some(waiter) = self.audience.waiter(queued.until) {
                 waiter.sink.send(Report::Error(Reason::Unreachable.because(ALL_DEAF)));
             }
-            self.audience.dismiss(id, queued.until);
+            self.audience.dismiss(id, |it| it == queued.until);
         }
         queued.follow_listeners(self.device, view, is_heard);
         is_heard.then_some(id)

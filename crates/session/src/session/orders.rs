@@ -100,7 +100,6 @@ impl Session {
                 }
                 self.open_microphone(cx, branch_id)?;
                 let limit = matches!(order, CallRequest::Talk).then(|| now + TALK_LIMIT);
-                self.calls.change(branch_id, |it| it.talk_limit = limit);
                 let open = Arc::new(Report::Microphone { open: true, call: branch_id.to_string() });
                 sink.send(open.clone());
                 self.audience.announce(open);
@@ -114,7 +113,7 @@ impl Session {
                 if self.calls[&branch_id].branch.held {
                     sink.send(Report::Held { held: true, call: branch_id.to_string() });
                 }
-                ControlReply::Later(branch_id, Until::Muted)
+                ControlReply::Later(branch_id, Until::Muted(limit))
             }
             CallRequest::Leave => {
                 self.fallback = None;

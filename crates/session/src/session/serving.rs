@@ -92,7 +92,7 @@ impl Session {
                 return Ok(());
             }
             ControlRequest::Mute => {
-                self.end_stopped_talk(cx);
+                self.review_talk(cx);
                 return Ok(());
             }
             ControlRequest::Via(addresses) => ControlReply::Now(self.add_typed(cx, addresses)),

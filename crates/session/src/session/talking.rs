@@ -52,7 +52,7 @@ impl Session {
         if self.is_kept_off_the_radio(id) {
             return Err(Reason::NotPossible.because(ONE_CALL));
         }
-        self.end_stopped_talk(cx);
+        self.review_talk(cx);
         self.choose(cx, id);
         // A command or an urgent press names one call, and is for no other.
         for mut talk in self.sound.iter().map(|sound| sound.talk()) {
@@ -77,17 +77,9 @@ impl Session {
     pub(super) fn end_talk(&mut self, id: BranchId) {
         if self.is_gateway() {
             self.calls.change(id, |call| call.urgent_until = None);
-            self.audience.dismiss(id, Until::Muted);
+            self.audience.dismiss(id, |it| matches!(it, Until::Muted(_)));
         } else {
             self.mute(id);
-        }
-    }
-
-    /// Ends each `talk` whose command has been stopped, so that no later one is taken for it.
-    pub(super) fn end_stopped_talk(&mut self, cx: &Context) {
-        for id in self.branches(self.audience.abandoned(Until::Muted)) {
-            self.end_talk(id);
-            self.review_talk(cx);
         }
     }
 
@@ -151,13 +143,15 @@ impl Session {
         }
     }
 
-    /// Lets go of each `talk` whose microphone has been closed, for whatever reason.
+    /// Closes a microphone that no `talk` still holds open, and lets go of each whose microphone has been closed.
     pub(super) fn review_talk(&mut self, cx: &Context) {
-        for id in self.branches(self.audience.awaited(Until::Muted)) {
-            let limit = self.calls.get_mut(&id).map(|call| &mut call.talk_limit);
-            if limit.and_then(|it| it.take_if(|until| cx.now >= *until)).is_some() {
+        let talks = self.audience.talks();
+        for id in self.branches(talks.keys().copied().collect()) {
+            let limits = &talks[&id.call_id()];
+            if limits.iter().all(|it| it.is_some_and(|at| cx.now >= at)) {
                 self.end_talk(id);
-                self.sound.iter().for_each(|sound| sound.sound(Tone::Unheard));
+                let sound = self.sound.iter().filter(|_| !limits.is_empty());
+                sound.for_each(|sound| sound.sound(Tone::Unheard));
             }
             if self.review_urgent(cx, id) {
                 self.sound.iter().for_each(|sound| sound.clone().carry_urgent());

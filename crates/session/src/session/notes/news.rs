@@ -11,6 +11,7 @@ use crate::report::{
     AlertChange, MissedTalk, Report, RollCallChange, Somebody, StandingReport, TextReport,
 };
 use crate::session::Session;
+use crate::session::call::ShownCall;
 
 /// How long after its alert an urgent press may yet be heard.
 const FRAMES_FOLLOW: Duration = Duration::from_secs(2);
@@ -94,7 +95,11 @@ impl Session {
         {
             call.speakers.unmark_urgent(cx.now, &note.author);
         }
-        if !was_read && self.calls.get(&branch_id).is_some_and(|it| it.is_played()) {
+        let is_heard = |call: &&ShownCall| {
+            matches!(note.body, Body::Alert(_) | Body::RollCall) || !self.level_of(call).muted
+        };
+        if !was_read && self.calls.get(&branch_id).filter(is_heard).is_some_and(|it| it.is_played())
+        {
             self.sound_note(cx.now, note, change);
         }
         self.audience.announce(report);

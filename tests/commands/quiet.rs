@@ -1,17 +1,19 @@
-//! A microphone that stays open, and a loudspeaker that is not quiet.
+//! The microphone closes, and the loudspeaker is quiet, when they should be.
 
 use std::fs::{self, File};
 use std::io::Read;
 use std::process::Command;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
-use muster_known::issue;
 use nix::sys::signal::Signal;
 
-use super::{SOON, within};
 use crate::sound::peer;
-use crate::support::{Device, PATIENCE, Preload, Process, enrolled};
+use crate::support::{Device, Preload, Process, enrolled, eventually};
+
+/// Longer than any tone, and the pause after it.
+const QUIET: Duration = Duration::from_millis(2_500);
 
 #[test]
 fn a_talk_keeps_its_limit_once_another_with_none_has_stopped() {
@@ -28,11 +30,10 @@ fn a_talk_keeps_its_limit_once_another_with_none_has_stopped() {
     other.signal(Signal::SIGTERM);
     other.child.wait().unwrap();
     fs::write(&leap, [0; 200]).unwrap();
-    let has_ended = within(SOON, || {
+    eventually(|| {
         ann.ask(&["status"]);
-        stuck.child.try_wait().unwrap().is_some()
+        stuck.child.try_wait().unwrap()
     });
-    issue("A microphone can lose its limit", "still open", || assert!(has_ended, "still open"));
 }
 
 #[test]
@@ -64,8 +65,8 @@ fn a_muted_channel_does_not_sound_a_text() {
     }
     dot.ask(&["listen", "MED", "--mute"]);
     // The tones of the join die away.
-    while loud.recv_timeout(SOON / 2).is_ok() {}
+    while loud.recv_timeout(QUIET).is_ok() {}
     mia.ask(&["text", "Hello"]);
-    let has_sounded = loud.recv_timeout(PATIENCE).is_ok();
-    issue("A muted channel sounds texts", "a tone", || assert!(!has_sounded, "a tone"));
+    dots.next("text");
+    assert!(loud.recv_timeout(QUIET).is_err(), "a tone");
 }
