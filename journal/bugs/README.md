@@ -339,7 +339,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
-| [A muted channel sounds the tone of a text](muted-channel-sounds-texts.md) | open |
 | [A pipe stays late after a stall of over a minute](pipe-stays-late.md) | open |
 | [A plain sound card's microphone was never started](capture-never-started.md) | fixed |
 | [The first 2 s after a replug were played to nobody](first-words-after-a-replug.md) | fixed |
@@ -354,6 +353,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A message that was written at once lost all but its first second](message-between-silences.md) | fixed |
 | [A message went back for a newcomer](message-repeated-to-a-newcomer.md) | fixed |
 | [In the library, a move ended an urgent press and undid `set_listening`](move-undid-the-settings.md) | fixed |
+| [A muted channel sounds the tone of a text](muted-channel-sounds-texts.md) | fixed |
 | [Sound from while muted was sent after a stall](muted-sound-after-a-stall.md) | fixed |
 | [A steady pure tone had holes](pure-tone-has-holes.md) | fixed |
 | [A speaker on the last release was played twice during a move](release-played-twice.md) | fixed |
@@ -549,7 +549,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A row of the board counts the wrong people](board-miscounts.md) | open |
 | [Cards push what is urgent off a small screen](cards-hide-what-is-urgent.md) | open |
 | [Three commands end with the wrong status, or no event](statuses-that-mislead.md) | open |
-| [One `talk` takes away the limit of another](talk-loses-its-limit.md) | open |
 | [Words on the page that are not so](untrue-words-on-the-page.md) | open |
 | [An alert on the board made no sound, and a search hid it](board-alert-was-out-of-sight.md) | partly fixed |
 | [A box cut a list of channels, and made a new one of the stump](a-box-cut-a-list-of-channels.md) | fixed |
@@ -605,6 +604,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [`status` said "unreachable" where a ticket was needed](status-hid-the-ticket.md) | fixed |
 | [A `talk` that was stopped muted the next one](stopped-talk-mutes-the-next.md) | fixed |
 | [`say` and `ring` exited with 0 when their reader went](success-when-the-reader-goes.md) | fixed |
+| [One `talk` takes away the limit of another](talk-loses-its-limit.md) | fixed |
 | [`talk` for a saved call opened the microphone on another, and left it open](talk-on-a-saved-call.md) | fixed |
 | [The terminal went on showing a cancelled ticket](terminal-kept-a-cancelled-ticket.md) | fixed |
 | [A stalled terminal made the peer deaf, and a closed one killed it](terminal-stalled-or-closed.md) | fixed |
