@@ -32,6 +32,11 @@ use crate::scenario::{Absence, Scenario, StepAction};
 /// and can only make a datagram later.
 const LEAST_SLEEP: Duration = Duration::from_micros(500);
 
+/// Datagrams that come closer together than this, on average, are looked for on a timer.
+const FREQUENT: Duration = Duration::from_millis(40);
+/// That average is over about so many.
+const ARRIVALS: u32 = 8;
+
 /// What a scenario can ever do to the network, so that no peer pays for the rest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Harm {
@@ -86,6 +91,8 @@ pub struct Wire {
     held: Urgencies<BinaryHeap<Reverse<InFlight>>>,
     received: u64,
     read_at: Time,
+    /// When one was last read, and the average time from one to the next.
+    arrivals: (Time, Duration),
     released_at: Time,
 }
 
@@ -127,6 +134,7 @@ impl Wire {
             held: Urgencies::default(),
             received: 0,
             read_at: Time::default(),
+            arrivals: (Time::default(), 2 * FREQUENT),
             released_at: Time::default(),
         })
     }
@@ -175,11 +183,12 @@ impl Wire {
         Ok(())
     }
 
-    /// While datagrams are held the peer will wake anyway, and a new one cannot be due for the least
+    /// While datagrams are frequent the peer will wake anyway, and a new one cannot be due for the least
     /// delay of any link. So it need not wake for each as it comes, which no real peer does twice.
     fn next_read(&self) -> Option<Time> {
-        let holds = !(self.held.prompt.is_empty() && self.held.unhurried.is_empty());
-        let unwatched = holds && self.harm.least_delay >= 4 * LEAST_SLEEP;
+        let (last, gap) = self.arrivals;
+        let is_frequent = gap < FREQUENT && self.read_at - last < 4 * FREQUENT;
+        let unwatched = is_frequent && self.harm.least_delay >= 4 * LEAST_SLEEP;
         unwatched.then(|| self.read_at + self.harm.least_delay)
     }
 }
@@ -208,6 +217,9 @@ impl Socket for Wire {
                     _ => (payload, from),
                 };
                 self.received += 1;
+                let (last, gap) = self.arrivals;
+                self.arrivals =
+                    (now, (gap * (ARRIVALS - 1) + (now - last).min(4 * FREQUENT)) / ARRIVALS);
                 let unhurried = payload.first().is_some_and(|kind| UNHURRIED.contains(kind));
                 let lane = if unhurried { &mut self.held.unhurried } else { &mut self.held.prompt };
                 lane.push(Reverse((due, self.received, from, payload.to_vec())));
