@@ -58,7 +58,7 @@ fn only_a_listener_to_several_in_a_settled_call_may_await_its_player() {
     let mut call = Incident::with_members(4);
     let mut may_wait = |talkers: &str| {
         call.talk("0-3", false).talk(talkers, true).advance(3_000);
-        [0, 3].map(|member| call.operate(member, |peer, now| peer.may_await_player(now)))
+        [0, 3].map(|member| call.operate(member, |peer, now| peer.may_await_player(now, false)))
     };
     assert_eq!([may_wait("0"), may_wait("0-2")], [[false, false], [false, true]]);
     call.finish();

@@ -212,7 +212,8 @@ impl Peer {
     /// Which of [`BITRATE_LEVELS`] the network has room for in `branch_id`: the bytes that the next frame of speech
     /// should have. Whoever asks must do so for every frame, and is held back only on the lowest.
     pub fn bitrate_level(&mut self, now: Time, branch_id: BranchId) -> usize {
-        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(branch_id));
+        let speaking =
+            self.calls.unstirred_branches().filter(|held| held.heard_as() == Some(branch_id));
         speaking
             .map(|held| held.media.bitrate_level(now, &held.links))
             .min()
@@ -226,7 +227,7 @@ impl Peer {
         let speaks = |held: &Branch| held.heard_as() == Some(branch_id);
         let press =
             self.calls.branches().filter(|it| speaks(it)).filter_map(|it| it.media.press()).min();
-        for held in self.calls.branches_mut().filter(|held| speaks(held)) {
+        for held in self.calls.unstirred_branches().filter(|held| speaks(held)) {
             press.inspect(|press| held.media.carry_press(*press));
             held.media.set_urgent(urgent);
         }

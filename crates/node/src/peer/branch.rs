@@ -3,6 +3,7 @@
 mod line;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use super::audience::{Audience, Stale};
 use super::call::{Consent, Overlap};
 use super::{Action, extras};
 
-/// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
+/// How long a call counts as changing, and how long a newcomer's first frames may take to arrive.
 const CHANGE: Duration = ms(400);
 /// The patience of a crowded call while it changes.
 const CROWDED_PATIENCE: Duration = ms(4);
@@ -51,7 +52,7 @@ pub(super) struct Branch {
     /// Optional messages from its members, likewise.
     pub extras: Vec<(Incarnation, Vec<u8>)>,
     /// Where the plan has turned somebody away, likewise.
-    pub turned_away: Vec<std::net::SocketAddr>,
+    pub turned_away: Vec<SocketAddr>,
     /// The bars of its newest view, until the peer has collected them.
     pub new_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
@@ -69,6 +70,20 @@ pub(super) struct Branch {
     /// How it has ended.
     pub ending: Option<Ending>,
     changing_until: Time,
+    /// Until when somebody who has just got a seat may be waiting to be heard, or to hear.
+    expects_until: Time,
+    repose: Repose,
+}
+
+/// What has happened in a branch since the peer came to [rest](super::resting).
+#[derive(Clone, Copy, PartialEq)]
+enum Repose {
+    /// Nothing, and this is its next timer.
+    Still(Time),
+    /// It has taken a datagram or a frame.
+    Touched,
+    /// Something that other parts may have to act on.
+    Stirred,
 }
 
 /// What a branch is to the person.
@@ -134,6 +149,8 @@ impl Branch {
             writing: false,
             ending: None,
             changing_until: Time::default(),
+            expects_until: Time::default(),
+            repose: Repose::Stirred,
         }
     }
 
@@ -194,6 +211,7 @@ impl Branch {
         shared: &mut Shared,
         actions: &mut VecDeque<Action>,
     ) -> Result<(), Stale> {
+        self.touch();
         self.work(now, shared, actions);
         let fresh = self.audience.admits(began);
         if !self.is_over() && self.line().is_open() {
@@ -232,6 +250,51 @@ impl Branch {
         self.media.shut_out(now, is_shut_out);
     }
 
+    /// See [`Links::handle_datagram`].
+    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
+        let is_taken = self.links.handle_datagram(now, from, datagram);
+        if is_taken {
+            self.touch();
+        }
+        is_taken
+    }
+
+    fn touch(&mut self) {
+        if !self.is_touched() {
+            self.repose = Repose::Touched;
+        }
+    }
+
+    pub fn is_touched(&self) -> bool {
+        !matches!(self.repose, Repose::Still(_))
+    }
+
+    pub fn come_to_rest(&mut self) {
+        self.repose = Repose::Still(self.poll_timeout());
+    }
+
+    /// [`Self::poll_timeout`], while the peer rests.
+    pub fn resting_timeout(&self) -> Time {
+        if let Repose::Still(due) = self.repose { due } else { self.poll_timeout() }
+    }
+
+    /// Does what [`Self::pump`] would, as long as only voice and pulses have come. False if that is not so.
+    pub fn pass_voice(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        actions: &mut VecDeque<Action>,
+    ) -> bool {
+        if self.repose == Repose::Touched {
+            self.work(now, shared, actions);
+        }
+        if self.repose == Repose::Touched {
+            self.transmit(now, actions);
+            self.come_to_rest();
+        }
+        matches!(self.repose, Repose::Still(due) if now < due)
+    }
+
     pub fn handle_saved(&mut self, now: Time, saved: bool) {
         self.writing = false;
         self.membership.handle_saved(now, &mut self.links, saved);
@@ -249,18 +312,34 @@ impl Branch {
         others.chain(self.courier.poll_timeout()).fold(self.membership.poll_timeout(), Time::min)
     }
 
-    /// While the call changes, every wait delays somebody's first word.
+    /// While the call changes, every wait of the vote delays somebody's first word.
+    pub fn prompt_timeout(&self, now: Time) -> Option<Time> {
+        let due = || {
+            self.links.poll_timeout().into_iter().fold(self.membership.poll_timeout(), Time::min)
+        };
+        (now < self.changing_until && !self.media.is_crowded()).then(due)
+    }
+
+    /// Whether hellos, keys and first frames are read as they come. A device that is short of
+    /// processor time would only wait longer for each wake.
+    fn expects(&self, now: Time) -> bool {
+        now < self.expects_until && self.links.pressure(now).lag.is_zero()
+    }
+
+    /// See [`Media::patience`].
     pub fn patience(&self, now: Time, heard: usize) -> Option<Duration> {
-        match (now < self.changing_until, self.media.is_crowded()) {
-            (false, _) => self.media.patience(now, heard),
-            (true, true) => Some(CROWDED_PATIENCE),
-            (true, false) => Some(Duration::ZERO),
+        if now < self.changing_until && self.media.is_crowded() {
+            Some(CROWDED_PATIENCE)
+        } else if self.expects(now) {
+            Some(Duration::ZERO)
+        } else {
+            self.media.patience(now, heard)
         }
     }
 
     /// See [`Media::packets_that_may_wait`].
     pub fn packets_that_may_wait(&self, now: Time) -> Option<usize> {
-        self.media.packets_that_may_wait(now).filter(|_| now >= self.changing_until)
+        self.media.packets_that_may_wait(now).filter(|_| !self.expects(now))
     }
 
     /// Lets the three layers work until all are idle. Datagrams come last, so that a trace always
@@ -276,6 +355,10 @@ impl Branch {
         }
         let has_changed = self.changing_until == now + CHANGE;
         self.courier.recall(now, has_changed, &mut self.links, |it| self.membership.may_hear(it));
+        self.transmit(now, actions);
+    }
+
+    fn transmit(&mut self, now: Time, actions: &mut VecDeque<Action>) {
         actions.extend(std::iter::from_fn(|| self.links.poll_transmit(now)).map(Action::Send));
     }
 
@@ -295,7 +378,7 @@ impl Branch {
             && self.output_turns.take(now, "a branch's outputs")
             && let Some(output) = self.membership.poll_output(now, &mut self.links)
         {
-            self.changing_until = now + CHANGE;
+            (self.changing_until, self.repose) = (now + CHANGE, Repose::Stirred);
             self.handle_output(now, output, shared, actions);
             self.pass_events(now, shared, actions);
         }
@@ -304,6 +387,7 @@ impl Branch {
         if self.membership.take_advanced()
             || !self.media.to_let_back(|device| !self.membership.may_hear(device)).is_empty()
         {
+            self.repose = Repose::Stirred;
             self.shut_out(now);
         }
     }
@@ -324,6 +408,12 @@ impl Branch {
     fn pass_events(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {
         while !self.is_over() && self.event_turns.take(now, "a branch's events") {
             if let Some(event) = self.links.poll_event() {
+                if !matches!(
+                    event,
+                    LinkEvent::Media(..) | LinkEvent::Multicast(..) | LinkEvent::Status(..)
+                ) {
+                    self.repose = Repose::Stirred;
+                }
                 match event {
                     LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
                     LinkEvent::Multicast(from, packet) => self.hear(now, (from, true), &packet),
@@ -405,6 +495,12 @@ impl Branch {
                     }
                     KeyEvent::Keyed(..) => self.key = Some(KeyAge::LeftBehind),
                     _ => {}
+                }
+                let (KeyEvent::Staged(view, _)
+                | KeyEvent::Certified(view)
+                | KeyEvent::Keyed(view, _)) = &event;
+                if view.seats.iter().any(|seat| seat.since == view.number) {
+                    self.expects_until = now + CHANGE;
                 }
                 self.audience.handle_key(now, &event);
                 self.give_key_to_courier(now, &event);

@@ -54,6 +54,7 @@ impl Peer {
 
     /// Sends one, unless it is longer than [`MAX_EXTRA`] or `to` is no longer among the [`Self::contacts`].
     pub fn send_extra(&mut self, now: Time, to: &Contact, kind: u16, bytes: Vec<u8>) -> bool {
+        self.stir();
         if bytes.len() > MAX_EXTRA || !self.may_pass(to, kind) {
             return false;
         }

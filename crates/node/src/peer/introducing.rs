@@ -265,6 +265,7 @@ impl Introducing {
 impl Peer {
     /// Takes back one of [`crate::Neighbours::introducers`], which the host has saved.
     pub fn restore_introducer(&mut self, address: SocketAddr) {
+        self.stir();
         self.neighbours.add_introducer(address);
         self.introducing.iter_mut().for_each(|it| it.consult(address));
         self.note_whether_it_carries(address, false);
@@ -272,6 +273,7 @@ impl Peer {
 
     /// Takes back one of [`Self::known_carriers`], after [`Self::restore_introducer`].
     pub fn restore_carrier(&mut self, address: SocketAddr) {
+        self.stir();
         self.note_whether_it_carries(address, true);
     }
 

@@ -58,6 +58,7 @@ impl Peer {
 
     /// Says which peers the LAN shows now.
     pub fn set_nearby(&mut self, nearby: Vec<SocketAddr>) {
+        self.stir();
         self.neighbours.set_nearby(nearby);
         self.share_neighbours();
     }
@@ -65,12 +66,14 @@ impl Peer {
     /// Says which of those are carriers. They are asked for introductions for as long as they are
     /// named here, since a router may not turn its own people's packets back to a forwarded port.
     pub fn set_nearby_carriers(&mut self, mut carriers: Vec<SocketAddr>) {
+        self.stir();
         carriers.retain(|at| !self.addresses.contains(at));
         self.introducing.iter_mut().for_each(|it| it.set_nearby(&carriers));
     }
 
     /// Who does not answer. It is empty while all is well, and asking changes nothing.
     pub fn unanswered(&mut self, now: Time) -> Unanswered {
+        self.stir();
         let carriers = Vec::from_iter(self.introducing.iter().flat_map(|it| it.awaited(now)));
         let mut all = Unanswered { awaited: carriers.clone(), knocked: Vec::new(), carriers };
         for links in self.calls.branches_mut().map(|it| &mut it.links).chain(self.ringing.links()) {
@@ -86,6 +89,7 @@ impl Peer {
     /// Says that a way has opened to one of the [`Self::unanswered`], or that `address` is now reached
     /// by another. It is tried at once.
     pub fn handle_reached(&mut self, now: Time, address: SocketAddr) {
+        self.stir();
         self.introducing.iter_mut().for_each(|it| it.handle_reached(now, address));
         for links in self.calls.branches_mut().map(|it| &mut it.links).chain(self.ringing.links()) {
             links.handle_reached(now, address);
@@ -96,6 +100,7 @@ impl Peer {
     /// time, so that whoever is there can get through our NAT. A card holder there is asked for
     /// introductions.
     pub fn add_typed(&mut self, address: SocketAddr) {
+        self.stir();
         let address = SocketAddr::new(address.ip().to_canonical(), address.port());
         self.neighbours.add_typed(address);
         self.introducing.iter_mut().for_each(|it| it.consult(address));
@@ -105,12 +110,14 @@ impl Peer {
 
     /// Takes back [`Self::add_typed`], as when a typed name no longer leads there.
     pub fn remove_typed(&mut self, address: SocketAddr) {
+        self.stir();
         self.neighbours.remove_typed(address);
         self.share_neighbours();
     }
 
     /// Says where a device was met. Members of calls are remembered without this.
     pub fn remember(&mut self, device: DeviceId, address: SocketAddr) {
+        self.stir();
         self.remember_all(vec![(device, address)]);
     }
 
@@ -121,6 +128,7 @@ impl Peer {
 
     /// Changes [`super::Config::addresses`], and tells the members of every call.
     pub fn set_addresses(&mut self, now: Time, addresses: Vec<SocketAddr>) {
+        self.stir();
         for call in self.calls.branches_mut() {
             call.links.set_addresses(now, &addresses);
         }
@@ -133,12 +141,14 @@ impl Peer {
     /// Says which network the host is on, before [`Self::set_addresses`] if both change. Without it
     /// the peer learns that from multicast, and anew after each restart or move.
     pub fn set_site(&mut self, now: Time, site: Option<crate::Site>) {
+        self.stir();
         self.calls.branches_mut().for_each(|call| call.links.set_network(now, site));
         self.site = site;
     }
 
     /// Says which addresses every ticket must name: one on each network that the host is on.
     pub fn set_ways_in(&mut self, ways_in: Vec<SocketAddr>) {
+        self.stir();
         self.upkeep.ways_in = ways_in;
     }
 

@@ -80,11 +80,13 @@ impl Peer {
 
     /// The person has acknowledged an alert, answered a roll call, or read any other note.
     pub fn answer_note(&mut self, now: Time, note: NoteId) {
+        self.stir();
         self.board.answer(now, note, &self.who.name);
     }
 
     /// The person has put a note away.
     pub fn clear_note(&mut self, now: Time, note: NoteId) {
+        self.stir();
         self.board.clear(now, note);
     }
 
@@ -95,6 +97,7 @@ impl Peer {
 
     /// The same, for what is none of a call's business.
     pub fn board_mut(&mut self) -> &mut Board {
+        self.stir();
         &mut self.board
     }
 
@@ -105,6 +108,7 @@ impl Peer {
         stamp: i64,
         write: impl FnOnce(&mut Board, Writer) -> R,
     ) -> R {
+        self.stir();
         let (identity, name, incarnation) =
             (&self.who.identity, &self.who.name, Incarnation(self.random.bytes()));
         let (call_id, (readers, withheld)) = (branch_id.call_id(), Default::default());
@@ -116,6 +120,7 @@ impl Peer {
 
     /// Takes the result of an [`Action::SaveNotes`].
     pub fn handle_notes_saved(&mut self, now: Time, saved: bool) {
+        self.stir();
         self.board.handle_saved(now, saved);
     }
 
@@ -210,6 +215,7 @@ impl Peer {
         needs_seat: bool,
         write: impl FnOnce(&mut Board, Writer) -> Result<R, NoteError>,
     ) -> Result<R, NoteError> {
+        self.stir();
         let is_it =
             |it: &&Branch| it.id() == branch_id && it.is_shown() && it.membership.is_off_hook();
         let branch @ Branch { membership, links, .. } =

@@ -51,6 +51,7 @@ impl Peer {
     /// Takes notices from a file or a message, and passes them on in every call. Any that the
     /// device's own organisation did not sign is ignored.
     pub fn take_notices(&mut self, notices: impl IntoIterator<Item = Notice>) {
+        self.stir();
         let heeded = |notice: &Notice| self.card().is_some_and(|card| card.heeds(notice));
         let new = self.add_notices(notices.into_iter().filter(heeded).collect());
         // Even with none new: the person may be trying again, after a full disk.
@@ -59,6 +60,7 @@ impl Peer {
 
     /// Takes back what [`Action::Keep`] saved. Checking each signature again would slow the start.
     pub fn restore_notices(&mut self, saved: impl IntoIterator<Item = Notice>) {
+        self.stir();
         saved.into_iter().for_each(|notice| _ = self.file_notice(notice));
         self.share_notices();
     }

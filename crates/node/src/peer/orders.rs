@@ -46,6 +46,7 @@ impl Orders {
 impl Peer {
     /// Sends an order, or cancels one, if the card has that right. It needs no seat, and no call.
     pub fn write_order(&mut self, draft: Draft) -> Result<Arc<Order>, OrderError> {
+        self.stir();
         if self.out(&self.device()).is_some() {
             return Err(OrderError::Revoked);
         }
@@ -60,6 +61,7 @@ impl Peer {
 
     /// The same, for the person's answers and the result of an [`Action::SaveOrders`].
     pub fn orders_mut(&mut self) -> &mut Shelf {
+        self.stir();
         &mut self.orders.shelf
     }
 

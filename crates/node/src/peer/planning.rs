@@ -134,6 +134,7 @@ impl Peer {
     /// for as long as [`Self::is_signing`]. Meanwhile only a revocation or a closing is taken.
     /// Nothing is signed for a walk-in until their device has answered.
     pub fn change_plan(&mut self, now: Time, edit: &PlanEdit) -> Result<Vec<Act>, DeskError> {
+        self.stir();
         if self.is_signing() && !matches!(edit, PlanEdit::Revoke(_) | PlanEdit::Close(_)) {
             return Err(DeskError::Busy);
         }
@@ -179,6 +180,7 @@ impl Peer {
 
     /// Takes back what [`Action::Keep`] saved, after the notices and before any call.
     pub fn restore_deeds(&mut self, saved: impl IntoIterator<Item = (OrgId, Deed)>) {
+        self.stir();
         let ours = self.card().map(|card| card.organisation());
         let deeds = saved.into_iter().filter(|(of, _)| Some(*of) == ours);
         self.planning.plan = deeds.map(|(_, deed)| deed).collect();

@@ -27,6 +27,7 @@ pub struct Bar {
 impl Peer {
     /// Takes back what [`Action::Keep`] saved, in order, and before any record.
     pub fn restore_bars(&mut self, saved: impl IntoIterator<Item = Bar>) {
+        self.stir();
         saved.into_iter().for_each(|bar| _ = self.apply_bar(&bar));
     }
 

@@ -69,6 +69,7 @@ impl Ringing {
 impl Peer {
     /// Says that this is somebody's callsign, so that [`Self::ring`] takes it for nobody's name.
     pub fn know_callsign(&mut self, callsign: Name) {
+        self.stir();
         if let Some(phone) = &mut self.ringing.phone {
             phone.callsigns.insert(callsign);
         }
@@ -77,21 +78,25 @@ impl Peer {
     /// Rings the person with this callsign or name, in any letter case. [`Action::Ring`] follows
     /// with each change. If that person is ringing this device, it answers them.
     pub fn ring(&mut self, now: Time, name: Name) -> Result<RingId, RingError> {
+        self.stir();
         self.with_phone(|phone, peer| phone.place(now, peer, name))?
     }
 
     /// Answers whoever is ringing.
     pub fn answer(&mut self, now: Time) -> Result<RingId, RingError> {
+        self.stir();
         self.with_phone(|phone, peer| phone.answer(now, peer))?
     }
 
     /// Declines whoever is ringing, or cancels the ring that was placed here.
     pub fn end_ring(&mut self, now: Time) -> Result<RingId, RingError> {
+        self.stir();
         self.with_phone(|phone, peer| phone.give_up(now, peer))?
     }
 
     /// The same for a peer that stops. Its person has not declined, so a caller gets no answer.
     pub fn abandon_ring(&mut self, now: Time) {
+        self.stir();
         _ = self.with_phone(|phone, peer| phone.abandon(now, peer));
     }
 

@@ -21,12 +21,14 @@ pub enum Awaited {
 impl Peer {
     /// Has the orders written now, with their latest counts.
     pub fn save_orders(&mut self) -> Awaited {
+        self.stir();
         self.orders_mut().flush();
         Awaited::Orders(self.orders().edition())
     }
 
     /// Whether the disk has taken it or refused it. `None` while a write may yet put it there.
     pub fn has_saved(&mut self, what: Awaited) -> Option<bool> {
+        self.stir();
         match what {
             Awaited::Decisions(branch_id) => self.has_saved_decisions(branch_id),
             Awaited::Note(id) => self.board.has_saved(id),
@@ -37,6 +39,7 @@ impl Peer {
 
     /// Has all that waits written now, as before a stop. True until the disk has answered for all of it.
     pub fn flush(&mut self) -> bool {
+        self.stir();
         let orders = self.save_orders();
         self.board.flush() | self.has_saved(orders).is_none() | self.is_saving()
     }
@@ -48,6 +51,7 @@ impl Peer {
 
     /// See [`Awaited::Decisions`] and [`Self::has_saved`].
     pub fn has_saved_decisions(&mut self, branch_id: BranchId) -> Option<bool> {
+        self.stir();
         let mut branches =
             self.calls.branches_mut().filter(|it| it.id().call_id() == branch_id.call_id());
         branches.try_fold(true, |all, it| Some(it.membership.has_saved_decisions()? && all))

@@ -27,6 +27,7 @@ pub struct OpenSummary {
 impl Peer {
     /// Begins to watch every team, or stops, if the card has that right.
     pub fn set_watching(&mut self, is_on: bool) -> Result<(), OrderError> {
+        self.stir();
         if is_on && self.out(&self.device()).is_some() {
             return Err(OrderError::Revoked);
         }
@@ -37,6 +38,7 @@ impl Peer {
 
     /// Ends the device's watch if its present card lacks the right, or is out.
     pub fn review_watch(&mut self) {
+        self.stir();
         let may = self.card().is_some_and(|it| it.may(crate::Right::Watch));
         if !may || self.out(&self.device()).is_some() {
             self.orders_mut().end_watch();
@@ -63,6 +65,7 @@ impl Peer {
         summary: &[u8],
         tidings: Tidings,
     ) {
+        self.stir();
         let poster = PostKey::of(&(self.device(), channel));
         let Some(held) = self.orders().get(watch) else { return };
         let last = held.posts.sealed(poster).filter(|_| tidings == Tidings::Same).map(Vec::from);
@@ -85,6 +88,7 @@ impl Peer {
         key: PostKey,
         sealed: &[u8],
     ) -> Option<OpenSummary> {
+        self.stir();
         let (poster, signature, channel, pulse_key, bytes): (
             DeviceId,
             Signature,

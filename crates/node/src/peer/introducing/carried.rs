@@ -18,6 +18,7 @@ impl Peer {
     /// Agrees to pass datagrams between the card holders who ask this peer for introductions.
     /// Returns false if it has no card.
     pub fn carry(&mut self) -> bool {
+        self.stir();
         self.introducing.iter().for_each(|_| self.upkeep.hails.serve_many());
         self.introducing.as_mut().map(|it| it.directory.carries = true).is_some()
     }
@@ -68,6 +69,7 @@ impl Peer {
     /// What goes onto the network for `transmit`. Nothing does for an alias that nobody carries to.
     pub(in crate::peer) fn dispatch(&mut self, now: Time, transmit: Transmit) -> Option<Transmit> {
         let Some(party) = Alias::at(transmit.to) else { return Some(transmit) };
+        self.stir();
         let it = self.introducing.as_deref_mut()?;
         let working =
             it.clients.iter_mut().filter_map(|it| it.is_carrying(now).then_some(it.address));

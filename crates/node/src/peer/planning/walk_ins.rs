@@ -128,6 +128,7 @@ impl Peer {
     /// Makes a new key, and waits for a deputy who has seen this code to offer a card for it. Any earlier code or
     /// offer is void.
     pub fn await_deputy(&mut self) -> WalkInCode {
+        self.stir();
         let key = Identity::from_seed(&zeroize::Zeroizing::new(self.random.bytes()));
         let (mut links, gate) = (Links::new(self.random.fork()), BranchId(self.random.bytes()));
         links.set_gates(&[gate]);
@@ -141,6 +142,7 @@ impl Peer {
 
     /// Ends that.
     pub fn await_no_deputy(&mut self) {
+        self.stir();
         self.walk_ins.waiting = None;
     }
 
@@ -151,6 +153,7 @@ impl Peer {
 
     /// Gives that card, and keeps its deputy and the deputy's introducers as introducers, for the peer that starts with it.
     pub fn take_offered_card(&mut self) -> Option<Card> {
+        self.stir();
         let (card, _, introducers) = self.walk_ins.waiting.as_ref()?.offered.clone()?;
         introducers
             .into_iter()
