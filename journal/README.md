@@ -152,11 +152,14 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [What a wake costs](cold-wakes.md) | decided |
 | [Counting a heal](counting-a-heal.md) | decided |
 | [Glances in place of surveys](glances.md) | decided |
+| [The program's code in huge pages](huge-pages.md) | decided |
 | [Memory and work under churn](memory-under-churn.md) | decided |
 | [One late member is no queue](one-late-member.md) | decided |
+| [Voice passes through a peer at rest](resting.md) | decided |
 | [Two slow commands](slow-commands.md) | decided |
 | [The processor time of a view](the-cost-of-a-view.md) | decided |
 | [Voice and the vote on a starved processor](voice-and-the-vote.md) | decided |
+| [Waking on the player's beat](wakes-on-the-beat.md) | decided |
 | [How often to wake](wakes.md) | decided |
 
 ## Sound
