@@ -27,22 +27,26 @@ pub struct Handing {
     borrower: Option<(Borrower, Time)>,
     /// Oldest first.
     keys: VecDeque<Handed>,
+    /// Nothing is erased before this.
+    expiry: Option<Time>,
 }
 
 struct Handed {
     speaker: Incarnation,
     id: KeyId,
     key: Opener,
+    was_asked_for: bool,
     used_at: Time,
 }
 
 impl Handing {
     pub fn new(random: Random) -> Self {
-        Self { lender: Lender::new(random), borrower: None, keys: VecDeque::new() }
+        Self { lender: Lender::new(random), borrower: None, keys: VecDeque::new(), expiry: None }
     }
 
     /// The public key to ask with.
     pub fn public(&mut self, now: Time) -> Vec<u8> {
+        self.expiry.get_or_insert(now + KEEP);
         self.borrower.get_or_insert_with(|| (self.lender.borrower(), now)).0.public().to_vec()
     }
 
@@ -59,17 +63,34 @@ impl Handing {
         (id, view): (KeyId, Digest),
         sealed: &[u8],
     ) -> Option<EpochSecret> {
-        let theirs = |key: &Handed| key.speaker == speaker;
-        if self.keys.iter().any(|key| theirs(key) && key.id == id) {
-            return None;
-        }
-        let secret = self.borrower.as_ref()?.0.open(view, sealed)?;
-        if self.keys.iter().filter(|key| theirs(key)).count() >= KEYS_OF_ONE {
-            self.keys.remove(self.keys.iter().position(theirs)?);
-        }
-        let key = id.opener(&base_key(view, &secret));
-        self.keys.push_back(Handed { speaker, id, key, used_at: now });
+        let borrower = self.borrower.as_ref().filter(|_| !self.has(&speaker, id))?;
+        let secret = borrower.0.open(view, sealed)?;
+        self.keep(now, speaker, (id, view), &secret, true);
         Some(secret)
+    }
+
+    pub fn has(&self, speaker: &Incarnation, id: KeyId) -> bool {
+        self.keys.iter().any(|key| key.id == id && key.speaker == *speaker)
+    }
+
+    /// Keeps a key of `speaker`'s that we do not have.
+    pub fn keep(
+        &mut self,
+        now: Time,
+        speaker: Incarnation,
+        (id, view): (KeyId, Digest),
+        secret: &EpochSecret,
+        was_asked_for: bool,
+    ) {
+        let theirs = |key: &Handed| key.speaker == speaker;
+        if self.keys.iter().filter(|key| theirs(key)).count() >= KEYS_OF_ONE
+            && let Some(oldest) = self.keys.iter().position(theirs)
+        {
+            self.keys.remove(oldest);
+        }
+        let key = id.opener(&base_key(view, secret));
+        self.keys.push_back(Handed { speaker, id, key, was_asked_for, used_at: now });
+        self.expiry.get_or_insert(now + KEEP);
     }
 
     /// Opens a frame, and says whose key it is under. Nobody can hand us a key in another's name.
@@ -83,16 +104,20 @@ impl Handing {
 
     /// Whether we have lately needed a key handed to us.
     pub fn is_in_use(&self) -> bool {
-        !self.keys.is_empty()
+        self.keys.iter().any(|key| key.was_asked_for)
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.borrower.take_if(|(_, made_at)| now >= *made_at + KEEP);
-        self.keys.retain(|key| now < key.used_at + KEEP);
+        if self.expiry.is_some_and(|at| now >= at) {
+            self.borrower.take_if(|(_, made_at)| now >= *made_at + KEEP);
+            self.keys.retain(|key| now < key.used_at + KEEP);
+            let made_at = self.borrower.as_ref().map(|(_, made_at)| *made_at);
+            self.expiry =
+                self.keys.iter().map(|it| it.used_at).chain(made_at).min().map(|at| at + KEEP);
+        }
     }
 
     pub fn next_expiry(&self) -> Option<Time> {
-        let used = self.keys.iter().map(|key| key.used_at);
-        used.chain(self.borrower.as_ref().map(|(_, made_at)| *made_at)).min().map(|at| at + KEEP)
+        self.expiry
     }
 }

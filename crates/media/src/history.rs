@@ -10,7 +10,7 @@ use muster_membership::{Seats, ViewNumber};
 use serde_bytes::Bytes;
 
 use crate::early::KEEP;
-use crate::frame::{Frame, KeyId};
+use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::media::{MediaContext, MediaEvent, Sealed};
 use crate::packet::MAX_BUNDLE;
 
@@ -32,6 +32,13 @@ pub struct PastFrame {
     pub for_members: Option<Vec<u8>>,
     /// As sealed for companions, under each of their keys.
     for_companions: Vec<(KeyId, Vec<u8>)>,
+}
+
+impl PastFrame {
+    /// Whether it was sealed for a member who has sat with us from view `since` on.
+    pub fn is_for(&self, since: ViewNumber) -> bool {
+        self.for_members.as_deref().and_then(Header::read).is_some_and(|it| it.key.view >= since)
+    }
 }
 
 impl RecentFrames {
@@ -62,7 +69,10 @@ impl RecentFrames {
 
     /// Forgets the frames that no listener would still play.
     pub fn expire(&mut self, now: Time) {
-        while self.0.pop_front_if(|oldest| now >= oldest.at + KEEP).is_some() {}
+        // Those that are nearly as old go too, or each would be a wake of its own.
+        if self.next_expiry().is_some_and(|at| now >= at) {
+            self.0.retain(|it| now - it.at < KEEP - PERIOD * MAX_HISTORY as u32);
+        }
     }
 
     pub fn next_expiry(&self) -> Option<Time> {
@@ -71,6 +81,12 @@ impl RecentFrames {
 
     pub fn last(&self) -> Option<&PastFrame> {
         self.0.back()
+    }
+
+    /// The key that the last frame is under for the members, if we drew it in `view`.
+    pub fn drawn_key(&self, view: ViewNumber) -> Option<KeyId> {
+        let key = Header::read(self.last()?.for_members.as_ref()?)?.key;
+        (key.draw > 0 && key.view == view).then_some(key)
     }
 
     /// The members' form of the last `count` frames.

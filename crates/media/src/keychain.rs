@@ -11,12 +11,13 @@ use litemap::LiteMap;
 use muster_base::{DeviceId, Digest, Incarnation, Time, ms};
 use muster_keys::{EpochSecret, Holder};
 use muster_link::Links;
-use muster_membership::{SeatIndex, Seats, View, ViewNumber};
+use muster_membership::{Seat, SeatIndex, Seats, View, ViewNumber};
 
 use crate::companions::Companions;
 use crate::drawn::DrawnKey;
 use crate::frame::{self, Frame, FrameKey, KeyId, Opener, base_key};
 use crate::handing::KEYS_OF_ONE;
+use crate::speaking::PAUSE;
 
 /// How long after the first newer certificate a key is erased.
 const KEEP_OUTDATED: Duration = ms(3_000);
@@ -52,6 +53,8 @@ struct Key {
     frames: FrameKey,
     /// The keys that speakers have drawn in this view, and sent us. Oldest first.
     drawn: Vec<(KeyId, Opener)>,
+    /// When it was given as a certified view's.
+    adopted_at: Option<Time>,
     /// When a newer view was first known to be certified.
     outdated_at: Option<Time>,
 }
@@ -98,7 +101,7 @@ impl Keychain {
         if self.keys.len() - staged >= MAX_STAGED {
             self.keys.remove(staged);
         }
-        self.insert(view, secret, None);
+        self.insert(view, secret, None, None);
     }
 
     /// Takes a certified view, and returns whether it is the newest so far.
@@ -132,19 +135,28 @@ impl Keychain {
             (self.adopted, self.adopted_at) = (view.number, Some(now));
             self.keys.retain(|key| key.view.number != view.number);
             let outdated_at = (view.number < self.certified_number()).then_some(now);
-            self.insert(view, secret, outdated_at);
+            self.insert(view, secret, Some(now), outdated_at);
         }
     }
 
-    fn insert(&mut self, view: Arc<View>, secret: &EpochSecret, outdated_at: Option<Time>) {
+    fn insert(
+        &mut self,
+        view: Arc<View>,
+        secret: &EpochSecret,
+        adopted_at: Option<Time>,
+        outdated_at: Option<Time>,
+    ) {
         let at = self.keys.partition_point(|other| other.view.number <= view.number);
         let frames = FrameKey::new(&view, secret);
-        self.keys.insert(at, Key { view, frames, drawn: Vec::new(), outdated_at });
+        self.keys.insert(at, Key { view, frames, drawn: Vec::new(), adopted_at, outdated_at });
     }
 
-    /// The key of `view`, if we have it.
-    pub fn key_of(&self, view: &View) -> Option<&FrameKey> {
-        self.keys.iter().rfind(|key| key.view.hash() == view.hash()).map(|key| &key.frames)
+    /// The key of `view` if we have it, or else that of the last view before, if our seat is as old.
+    pub fn key_up_to(&self, view: &View) -> Option<(ViewNumber, &FrameKey)> {
+        let older = view.seat_of(self.me)?.since..view.number;
+        let is_last = |key: &Key| key.view.number == self.adopted && older.contains(&self.adopted);
+        let key = self.keys.iter().rfind(|key| key.view.hash() == view.hash() || is_last(key))?;
+        Some((key.view.number, &key.frames))
     }
 
     /// Keeps a key that `speaker` has drawn, for as long as its view's. If it is new, gives that view's
@@ -172,6 +184,40 @@ impl Keychain {
         })
     }
 
+    /// The secret of a key that `speaker` has drawn, and wrapped under that of the view numbered `under`.
+    pub fn unwrap(
+        &self,
+        links: &Links,
+        speaker: &Incarnation,
+        sent: DrawnKey,
+        under: ViewNumber,
+    ) -> Option<EpochSecret> {
+        self.with(sent.id.view, speaker)?;
+        self.keys.iter().filter(|key| key.view.number == under).find_map(|key| {
+            sent.open(links, &key.frames, speaker, Seats::index_of(&key.view, &self.me.1)?)
+        })
+    }
+
+    /// Whether the frames of `speaker` in view `now_in` are the first that we may open, if the last that
+    /// came were of view `before`: one of us has since had a new seat, and that is news.
+    pub fn has_just_met(
+        &self,
+        now: Time,
+        speaker: &Incarnation,
+        [before, now_in]: [ViewNumber; 2],
+    ) -> bool {
+        let Some(view) = self.view(now_in).filter(|_| before < now_in) else {
+            return before < now_in;
+        };
+        let both = view
+            .seats
+            .iter()
+            .filter(|it| it.incarnation == *speaker || it.incarnation == self.me.1);
+        let together = both.map(|it| it.since).max().unwrap_or_default();
+        let first = self.keys.iter().find(|key| key.view.number >= together);
+        before < together && first.and_then(|key| key.adopted_at).is_none_or(|at| now - at < PAUSE)
+    }
+
     /// Erases the keys whose time is up.
     pub fn expire(&mut self, now: Time) {
         self.companions.expire(now);
@@ -187,6 +233,11 @@ impl Keychain {
     /// The newest certified view, if it seats us.
     pub fn seated_in(&self) -> Option<&Arc<View>> {
         self.certified.as_ref().filter(|_| self.is_seated)
+    }
+
+    /// Whether we have no seat, and the newer `view` gives us one.
+    pub fn is_seated_again_by(&self, view: &View) -> bool {
+        !self.is_seated && view.number > self.certified_number() && view.seat_of(self.me).is_some()
     }
 
     /// The number of the newest certified view.
@@ -254,6 +305,14 @@ impl Keychain {
             *seats = seats.filter(view, |seat| !self.shut_out.contains(&seat.device));
         }
         all
+    }
+
+    /// Whether the companion in `seat` was on our side a moment ago, and has lost its seat as we have.
+    pub fn is_just_out_with_us(&self, now: Time, seat: &Seat) -> bool {
+        let holder = (seat.device, seat.incarnation);
+        let newest = self.certified.as_ref().and_then(|view| view.seat_of(holder));
+        newest.is_none_or(|it| it.since > seat.since)
+            && self.companions.was_just_beside(now, &seat.incarnation)
     }
 
     /// The device of `peer`, if it may be sent our frames and their keys.

@@ -44,6 +44,8 @@ pub struct Lane {
     pub secret: EpochSecret,
     /// Those who may have the secret: all for whom a frame was sealed under it.
     pub listeners: Seats,
+    /// Those whose first packet under it has carried the key, and whose second.
+    pub shown: [Seats; 2],
     /// It is only for sound that no seat given after this view may hear.
     late: Option<ViewNumber>,
     state: LaneState,
@@ -154,7 +156,8 @@ impl Lanes {
         let Some(seat) = Seats::index_of(&view, me) else { return };
         let id = KeyId { view: view.number, seat, draw };
         let state = LaneState::Open(Box::new(id.sealer(&base_key(view.hash(), &secret))));
-        self.lanes.push(Lane { id, view, secret, listeners: Seats::default(), late, state });
+        let (listeners, shown) = Default::default();
+        self.lanes.push(Lane { id, view, secret, listeners, shown, late, state });
     }
 
     pub fn get_mut(&mut self, id: KeyId) -> Option<&mut Lane> {

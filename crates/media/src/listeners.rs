@@ -26,6 +26,8 @@ const HELLO_EVERY: Duration = ms(300);
 const ANSWER_HOLDS: Duration = ms(1_000);
 /// One that does not answer is asked at doubling gaps, between these.
 const HELLO_GAPS: [Duration; 2] = [ms(80), ms(2_560)];
+/// So many who are silent are asked at once. Then each seat, of at least the second, has one turn in the longest gap.
+const IN_TURN: (u32, usize) = (3, 32);
 
 /// Every listener of whom anything is known.
 #[derive(Default)]
@@ -33,6 +35,10 @@ pub struct Listeners {
     all: LiteMap<Incarnation, Listener>,
     /// Whether our last multicast repeated the one before, on a wireless network with room.
     pub repeats: bool,
+    /// When the silent will have earned all the turns that they have had.
+    turn_at: Time,
+    /// When one in doubt last answered after a silence.
+    back_at: Option<Time>,
 }
 
 /// One listener.
@@ -58,6 +64,7 @@ pub struct Listener {
     pub has_room: bool,
     /// If we doubt that it listens: since when, and when it is next asked.
     pub doubt: Option<(Time, Time)>,
+    pub asked_at: Option<Time>,
 }
 
 impl Listeners {
@@ -71,6 +78,26 @@ impl Listeners {
 
     pub fn trust(&mut self, peer: &Incarnation) {
         self.all.get_mut(peer).into_iter().for_each(|listener| listener.doubt = None);
+    }
+
+    /// Notes a report from `peer`.
+    pub fn hear_from(&mut self, now: Time, peer: Incarnation) -> &mut Listener {
+        let listener = self.all.entry(peer).or_default();
+        if listener.doubt.is_some() && !listener.has_answered(now) {
+            self.back_at = Some(now);
+        }
+        listener.reported_at = Some(now);
+        listener
+    }
+
+    /// Whether one more of the silent may be asked now, in a call of so many `members`.
+    pub fn take_turn(&mut self, now: Time, members: usize) -> bool {
+        let pace = HELLO_GAPS[1] / members.max(IN_TURN.1) as u32;
+        let is_due = self.turn_at - now <= pace * (IN_TURN.0 - 1);
+        if is_due {
+            self.turn_at = self.turn_at.max(now) + pace;
+        }
+        is_due || self.back_at.is_some_and(|at| now - at < HELLO_EVERY)
     }
 
     /// Notes that `peer` misses a bundle. Returns whether that is more than chance explains.
@@ -143,16 +170,25 @@ impl Listener {
         self.reported_at.is_some_and(|at| now - at < ANSWER_HOLDS)
     }
 
-    /// Doubts it, in a talk that began at `began`. Gives whether to ask it now, and whether it gets
+    /// Whether it has given no answer since it came into doubt.
+    pub fn has_never_answered(&self) -> bool {
+        self.reported_at < self.doubt.map(|(since, _)| since)
+    }
+
+    /// Doubts it, in a talk that began at `began`. Gives whether it is due to be asked, and whether it gets
     /// frames. One who was being served has `grace` to answer, and so notices nothing.
-    pub fn poll_doubt(&mut self, now: Time, began: Time, grace: Duration) -> (bool, bool) {
+    pub fn doubt(&mut self, now: Time, began: Time, grace: Duration) -> (bool, bool) {
+        let (since, ask_at) = *self.doubt.get_or_insert((now, now));
+        (now >= ask_at, self.has_answered(now) || (since > began && now - since < grace))
+    }
+
+    /// Notes that it is asked whether it listens.
+    pub fn ask(&mut self, now: Time, began: Time) {
         let answered = self.has_answered(now);
-        let (since, ask_at) = self.doubt.get_or_insert((now, now));
-        let ask = now >= *ask_at;
-        if ask {
+        self.asked_at = Some(now);
+        if let Some((since, ask_at)) = &mut self.doubt {
             let gap = (now - began.max(*since)).clamp(HELLO_GAPS[0], HELLO_GAPS[1]);
             *ask_at = now + if answered { HELLO_EVERY } else { gap };
         }
-        (ask, answered || (*since > began && now - *since < grace))
     }
 }

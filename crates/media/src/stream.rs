@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Time, Window, ms};
+use muster_membership::ViewNumber;
 
 use crate::frame::PERIOD;
 use crate::packet::{ListenerReport, TalkNotice};
@@ -45,6 +46,8 @@ pub struct Stream {
     pub multicast_by: Option<Incarnation>,
     /// Who passed them on, unless they came from the speaker itself.
     pub passed_by: Option<Incarnation>,
+    /// The view of the newest bundle that has opened.
+    pub view: ViewNumber,
     pub heard_at: Time,
     pub reported_at: Time,
     played: Window,
@@ -77,6 +80,7 @@ impl Stream {
             began,
             multicast_by,
             passed_by: None,
+            view: ViewNumber::default(),
             heard_at,
             reported_at,
             played,

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use muster_base::{BranchId, DeviceId, Digest, Identity, Random, Time, ms};
 use muster_keys::EpochSecret;
 use muster_link::Links;
-use muster_media::{Frame, Media, MediaEvent, Sealed};
+use muster_media::{Frame, Media, MediaEvent, Sealed, name_item};
 use muster_membership::{Absentee, Charter, Content, KeyEvent, Probe, Seat, View, ViewNumber};
 use muster_net::{LinkEvent, Role};
 
@@ -30,11 +30,15 @@ pub struct Peer {
     pub media: Media,
     pub running: bool,
     pub talking: bool,
+    /// Nobody is said to be in touch with it.
+    pub has_no_presence: bool,
     pub sealed: Vec<(Time, Sealed)>,
     pub behind: usize,
     pub held: bool,
     /// How many media packets have come to it alone, and how many by multicast.
     pub came: [usize; 2],
+    /// The kind of each.
+    pub items: Vec<String>,
     /// Whose urgent presses it has been told of.
     pub urgent: Vec<usize>,
     /// The secrets that it has drawn or been handed.
@@ -296,8 +300,9 @@ impl Call {
                 if self.peers[other].running && sides[other] == *side {
                     *reached_at = self.now;
                 }
-                let links = &mut self.peers[at].links;
-                links.set_present(self.now, peer, self.now - *reached_at < ms(700));
+                let Peer { links, has_no_presence, .. } = &mut self.peers[at];
+                let is_present = self.now - *reached_at < ms(700) && !*has_no_presence;
+                links.set_present(self.now, peer, is_present);
                 links.set_voice_of(peer, *voice);
                 links.set_site(peer, *site);
                 links.set_in_camp(peer, camp.is_some());
@@ -322,10 +327,12 @@ impl Peer {
             media,
             running: true,
             talking: false,
+            has_no_presence: false,
             sealed,
             behind: 0,
             held,
             came: [0; 2],
+            items: Vec::new(),
             urgent,
             secrets,
             played,
@@ -337,6 +344,7 @@ impl Peer {
             let multicast = matches!(event, LinkEvent::Multicast(..));
             if let LinkEvent::Media(from, packet) | LinkEvent::Multicast(from, packet) = event {
                 self.came[usize::from(multicast)] += 1;
+                self.items.push(name_item(&packet));
                 self.media.handle_packet(now, &mut self.links, (from, multicast), &packet);
             }
         }

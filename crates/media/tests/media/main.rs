@@ -1,6 +1,7 @@
 //! Media over real links on a seeded virtual network. The tests play the part of membership.
 
 mod call;
+mod chatter;
 mod companions;
 mod forwarding;
 mod frames;
