@@ -161,6 +161,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Voice and the vote on a starved processor](voice-and-the-vote.md) | decided |
 | [Waking on the player's beat](wakes-on-the-beat.md) | decided |
 | [How often to wake](wakes.md) | decided |
+| [What the voice layer sends at a heal](what-voice-sends-at-a-heal.md) | decided |
 
 ## Sound
 

@@ -275,6 +275,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Talkers who waited to draw a key were taken for lost (partly mended)](turns-to-draw-pass-for-stalls.md) | partly fixed |
 | [Control filled a radio, and nobody saw the queue](unseen-queues.md) | partly fixed |
 | [Views came faster than a site could download them](views-outrun-a-site.md) | partly fixed |
+| [A speaker without the newest key waited as if in a camp](a-keyless-speaker-waits-as-in-a-camp.md) | fixed |
 | [Audio that was too long for a path was lost for good](audio-too-long-for-its-path.md) | fixed |
 | [A small camp took seconds to find a bridge in mid-talk](camp-finds-a-bridge-late.md) | fixed |
 | [A paused receiver showed a cap, and jitter kept it](cap-from-a-paused-receiver.md) | fixed |
