@@ -45,11 +45,11 @@ The first memory began at 1,024 and took over 100 KB, which a test of a flood's 
 
 Simulated at `--computing 1`, in the 2 s after a heal. One run each.
 
-| Ed25519 checked | Before | After | Of that, the voucher in the step |
+| Ed25519 checked | Before | After | Of that gain, about so many by the voucher in the step |
 | --- | --- | --- | --- |
 | A crew, for each returner | 70 | 39 | 3 |
 | A call of 50, when seven return | 2,023 | 1,303 | 300 |
-| The 33/27 heal | 6,304, in three views | 4,237, in four | 930 |
+| The 33/27 heal | 6,304, in three views | 4,237, in four | 870 |
 
 The fresh voucher was four checks for each returner. The rest is the memories.
 
@@ -62,6 +62,35 @@ Each member still checks three signatures for each returner, all by the same dev
 | Tell MLS that a package is good because the request signs its hash | That proves who made it, and not that its own signatures hold. It would be MLS with a check taken out |
 | Let the package's signature serve for the request | A member with no key still votes, and the chain is checked without packages |
 | Relax the rule, so that voters skip a returner's voucher | The same gain, but a chain could then hold a signature that nobody has checked, and the bytes would still travel |
-| Check a certificate's votes as a batch | AWS-LC has no batch. Another library's accepts signatures that the single check refuses, so members could disagree about a certificate |
+| Check a certificate's votes as a batch | AWS-LC has none. `ed25519-dalek` took 378 µs for 26, against 650 to 1,000 singly. That is about 0.6% of the proxy's processor time, for a second implementation whose batch accepts some signatures that `log --verify` would refuse |
 | Have only the leader check a key package | A sponsor who holds a void request would take the leader for stalled |
 | Believe a certificate from the leader's own link | The leader may be a former member |
+
+## A late member's vote: built, and left out
+
+A member who is late may find the certificate waiting behind the proposal. It then needs neither the evidence checked, nor a vote, nor that vote's sync. [The patch](late-proposals.patch) installs such a view at once.
+We expected a fifth of the members of a starved heal to be that late. With real peers it was 3 of 243 in the fleet's proxy on four cores, and none of 147 in the 33/27 heal on six. The certificate waits for a majority of members who are just as late.
+
+## A crowd
+
+The least of 15 to 30 tries, in µs on a busy machine, with the signatures remembered.
+
+| | 4 members | 43 | 500 | 500, with the library's index of the tree |
+| --- | --- | --- | --- | --- |
+| Making a commit that removes | 131 | 1,350 | 15,400 | 16,000 |
+| One that adds 1, 6 or 10 | 82 | 385 | 1,800 | 2,400 |
+| Following the first | 57 | 133 | 610 | 720 |
+| Following the second | 22 | 80 | 562 | 520 |
+| Opening a Welcome | 68 | 270 | 8,700 | 1,800 |
+
+A newcomer adds 500 checks of leaves to that, or about 19 ms. A returner no longer does. For 257 votes the leader spends 5.4 ms to unpack them, 5.9 to add them, 2.0 on their keys and 0.9 on the pairing. Every member spends the last two.
+
+**Nothing else was changed for a crowd.** Its leader's cryptography is about 30 ms for a view with a leaver, and nearly all of that is inside the libraries' own loops.
+
+| Option | Why not |
+| --- | --- |
+| The index | It saves a newcomer 7 ms, and costs the leader 0.6 in each view. The leader is the limit |
+| Agree on the commit's 500 keys while the last vote is out | The same work, sooner. The leader is short of time, and would hold the next epoch's wrapping keys early |
+| Send votes unpacked | 5.4 ms less, for 96 more bytes from each voter to the one whose link is fullest. A vote is also saved, so the record would change |
+| Skip the checks of the subgroups | 0.06 ms, and the sum's soundness rests on them |
+| Shorter weights, or weights that are fixed for a view | Another scheme, which [a review](second-review.md#holes) found too weak in its second form |

@@ -98,3 +98,8 @@ So a leader of up to 31 now asks for Ed25519 whenever all have room. Simulated a
 | Median ms to be on the air | 211, now 215 | 243, now 252 |
 
 It costs each member 230 to 930 bytes more for each view, on the wire and in the chain.
+
+With `bench/versus.py` on 300 fresh seeds of up to 36 peers, both changes together failed 8 runs against 6, on `time`, and none on safety. Of the two new ones, one is on a radio, where votes are not listed. In the other a talker sent no voice for 2 s after a pause, with every certificate on time.
+In real runs of the fleet's proxy BLS went from 3.0% of all samples to 1.9%, and Ed25519 from 1.1% to 1.4%. Those are one run each, under unequal load.
+
+Testimony stays with BLS. Listing it would save each member about 1 ms for a drop, by estimate, but it lies in the step, which every returner downloads at the heal.
