@@ -36,7 +36,7 @@ Whoever fills a memory only makes us check again, which is what we did before.
 | Memory | Holds | Test that a forgery still fails |
 | --- | --- | --- |
 | Evidence, for each thread | The last 512: requests, vouchers, passes, acts, yeses, proposals and votes. Voice stays out, since it never repeats | `a_request_that_was_good_is_not_checked_again_and_vouches_for_no_other` |
-| MLS, for each keyring | The last four of each of 1,024 signers. Those who have no leaf are forgotten once they are half | `crates/keys/tests/remembered.rs` |
+| MLS, for each keyring | The last four of each of 1,024 signers. Those who have no leaf are forgotten once they are half | `a_known_leaf_with_another_key_in_it_is_refused_in_a_commit_and_in_a_tree`, and `crates/keys/tests/remembered.rs` |
 
 MLS is unmodified, and asks for every check that it did. Our provider answers from memory. One queue would not do there: a leaf must outlast hours of other people's commits.
 The first memory began at 1,024 and took over 100 KB, which a test of a flood's memory refused. The simulator charges each peer by memories of the same sizes.

@@ -41,7 +41,11 @@ impl Signers {
 
 #[cfg(test)]
 mod tests {
+    use mls_rs::mls_rs_codec::MlsEncode;
+    use muster_base::{Identity, Incarnation, Random, signature_claim};
+
     use super::*;
+    use crate::Keyring;
 
     fn signer(number: usize) -> DeviceId {
         DeviceId(Digest::of("signer", &number).0)
@@ -57,5 +61,37 @@ mod tests {
         assert_eq!(signers.0.len(), MAX_LEAVES);
         signers.keep(&[signer(0)]);
         assert_eq!([0, 1].map(|it| signers.holds(signer(it), leaf, || false)), [true, false]);
+    }
+
+    /// The forger's commit, Welcome and tree all agree, so only the leaf's signature gives it away.
+    #[test]
+    fn a_known_leaf_with_another_key_in_it_is_refused_in_a_commit_and_in_a_tree() {
+        let identity = |it| Identity::from_seed(&[it; 32]);
+        let [mut forger, mut member, mut victim] = [1, 2, 3].map(|it| {
+            Keyring::new(&identity(it), Incarnation([it; 32]), Random::from_seed([it; 32]))
+        });
+        let genuine = victim.key_package();
+        let (first, keying) = forger.found(&[&member.key_package(), &genuine]).unwrap();
+        let epoch = member.join(&keying, &first.tree()).unwrap();
+        let victim = identity(3).device();
+        let (_, honest) = first.commit(&[victim], &[&genuine]).unwrap();
+        epoch.follow(&honest).unwrap();
+
+        // The leaf lies between the first key and the empty extensions. A signature takes 66 bytes.
+        let (mut forged, leaf) = (genuine.clone(), 41..genuine.len() - 67);
+        forged[leaf.start + 1] ^= 1;
+        for (label, part) in [("KeyPackageTBS", &forged[4..]), ("LeafNodeTBS", &forged[leaf])] {
+            let (content, signature) = part.split_at(part.len() - 66);
+            let signed = (format!("MLS 1.0 {label}").into_bytes(), content.to_vec());
+            let claim =
+                signature_claim(&victim.0, &signed.mls_encode_to_vec().unwrap(), &signature[2..]);
+            forger.suite.signers().holds(victim, claim, || true);
+        }
+        let (_, keying) = first.commit(&[victim], &[&forged]).unwrap();
+        let followed = epoch.follow(&keying);
+        let (other, keying) = forger.found(&[&member.key_package(), &forged]).unwrap();
+        for refused in [followed, member.join(&keying, &other.tree())] {
+            assert_eq!(format!("{refused:?}"), "Err(Refused(InvalidSignature))");
+        }
     }
 }
