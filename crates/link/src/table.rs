@@ -9,9 +9,9 @@ use muster_net::Site;
 
 use crate::frame::Prefix;
 use crate::link::Link;
-use crate::seal::Tag;
+use crate::seal::{Agreement, Tag};
 
-/// Closed links whose replay floor is kept.
+/// So many closed links are remembered.
 const MAX_CLOSED: usize = 256;
 
 /// Names one link. A later link may get its place in the table, but never its name.
@@ -34,16 +34,27 @@ pub(crate) struct Table {
     /// How many members are at each site, or at none.
     census: LiteMap<Option<Site>, usize>,
     members: usize,
-    /// Above every counter and message id that a closed link used.
     high_water: u64,
-    closed: VecDeque<(Incarnation, u64)>,
+    closed: VecDeque<Closed>,
+}
+
+/// What is left of a link. Nothing is sealed or opened with it.
+pub(crate) struct Closed {
+    peer: Incarnation,
+    pub agreement: Agreement,
+    /// Above every counter that the peer is known to have used.
+    pub floor: u64,
 }
 
 impl Table {
-    /// Where a new link's own counters must start, and where its peer's are known to.
-    pub fn marks(&self, peer: &Incarnation) -> (u64, u64) {
-        let closed = self.closed.iter().rfind(|closed| closed.0 == *peer);
-        (self.high_water, closed.map_or(0, |closed| closed.1))
+    /// Above every counter and message id that a closed link used, so a new link's start here.
+    pub fn high_water(&self) -> u64 {
+        self.high_water
+    }
+
+    /// For a link to `peer` that is being opened again.
+    pub fn take_closed(&mut self, peer: &Incarnation) -> Option<Closed> {
+        self.closed.remove(self.closed.iter().position(|closed| closed.peer == *peer)?)
     }
 
     pub fn insert(&mut self, link: Link) -> Slot {
@@ -65,15 +76,15 @@ impl Table {
     pub fn remove(&mut self, peer: &Incarnation) {
         let Some(slot) = self.by_peer.remove(peer) else { return };
         self.index.remove(peer);
-        let (sent, received) = self[slot].marks();
+        self.count(slot, -1);
+        let (_, link) = self.places[slot.place].take().expect("an open link");
+        let (sent, floor) = link.marks();
         self.high_water = self.high_water.max(sent);
         if self.closed.len() == MAX_CLOSED {
             self.closed.pop_front();
         }
-        self.closed.push_back((*peer, received));
+        self.closed.push_back(Closed { peer: *peer, agreement: link.seal.agreement, floor });
         self.by_tag.retain(|entry| entry.1 != slot);
-        self.count(slot, -1);
-        self.places[slot.place] = None;
         self.forget_relay(slot);
     }
 
@@ -200,7 +211,9 @@ mod tests {
             (IncarnationSecret::new(&mut random), Common::new(random.fork()));
         let mut link = || {
             let peer = IncarnationSecret::new(&mut random).incarnation;
-            Link::new(now, peer, Seal::new(&secret, &peer, 0).unwrap(), 0, &mut common)
+            let agreement = Agreement::new(&secret, &peer).unwrap();
+            let seal = Seal::new(agreement, &secret.incarnation, &peer, 0);
+            Link::new(now, peer, seal, 0, &mut common)
         };
         let mut table = Table::default();
         let closed = table.insert(link());

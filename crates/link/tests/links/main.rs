@@ -3,6 +3,7 @@
 mod carriers;
 mod costs;
 mod group;
+mod heals;
 mod knocks;
 mod messages;
 mod nat;
