@@ -30,6 +30,7 @@ mod asked;
 mod crowds;
 mod gaps;
 mod lab;
+mod late_peers;
 mod marks;
 mod radios;
 mod starved;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use muster_base::Time;
 use muster_net::Alias;
 
-use super::{Common, FEW, Link, Path, STALL};
+use super::{Common, FEW, LAGGING, Link, OFFER_LIFETIME, Path, STALL};
 use crate::table::Slot;
 
 impl Link {
@@ -80,7 +80,9 @@ impl Link {
     /// Sends our talk through `relay` on a guess. If the direct way works, its echo soon undoes that.
     pub(super) fn divert(&mut self, now: Time, relay: Slot, common: &mut Common) -> bool {
         let has_moved = self.paths.moved_to(now).is_some() && common.has_room(now);
-        if !(has_moved || common.may_guess(now)) {
+        // A listener to whom we are only late says so itself, before it asks anybody else.
+        let excused = if self.is_cut(now) { LAGGING } else { Duration::ZERO };
+        if !(has_moved || common.may_guess_despite(now, excused)) {
             return false;
         }
         // An earlier guess may be from before the cut.
@@ -99,6 +101,17 @@ impl Link {
             self.paths.add_guess(relay);
         }
         true
+    }
+
+    /// Gives up a relay through which nothing has come in all the time that it needed. Every datagram
+    /// there is sent twice, and the direct way may be the first to return.
+    pub(super) fn drop_vain_relay(&mut self, now: Time, common: &Common) {
+        if self.paths.relay().is_some() && !self.paths.is_relay_proven && self.is_failing(now) {
+            let patience = OFFER_LIFETIME.max(4 * self.round_trip(common).timeout());
+            if now - self.paths.relayed_since.max(self.last_heard()) > patience {
+                self.paths.forget_relays();
+            }
+        }
     }
 
     fn has_left_relay(&self, now: Time, common: &Common) -> bool {

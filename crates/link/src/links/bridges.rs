@@ -37,8 +37,6 @@ pub(super) struct Searching {
     sounded: Option<([Slot; 2], Time)>,
     /// When a multicast last came that we could not open.
     pub unopened_at: Option<Time>,
-    /// Who has lately said that it misses whom, and is therefore no bridge there.
-    fellows: Vec<(Slot, Slot, Time)>,
     /// Whose round we last heard by multicast, and when.
     overheard: Option<(Slot, Time)>,
     /// Who last offered to be a bridge, to whom and when.

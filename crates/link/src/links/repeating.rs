@@ -108,7 +108,7 @@ impl Links {
         let best =
             self.repeaters(now).reduce(|best, it| self.better_bridge(best, it)).unwrap_or(slot);
         self.common.repeater = Some((best, now + 3 * ANNOUNCE));
-        self.common.bridge = Some((best, now));
+        self.common.bridge = Some((best, now + crate::link::BRIDGE_LIFETIME));
         let through = self.table.links_mut().filter(|link| link.paths.relay() == Some(slot));
         through.for_each(|link| link.paths.repeated_until = now + 3 * ANNOUNCE);
         let me = self.incarnation();

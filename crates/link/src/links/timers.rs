@@ -32,13 +32,13 @@ impl Links {
 
     /// While media flows, a sweep that is about to be due costs no wake-up of its own.
     pub(super) fn sweep_in_passing(&mut self, now: Time) {
-        if self.wake_at.is_some_and(|at| at - now < ms(30)) {
+        if self.wake_at.is_some_and(|at| at - now < ms(30)) && now - self.swept_at >= ms(15) {
             self.sweep(now);
         }
     }
 
     fn sweep(&mut self, now: Time) {
-        self.wake_at = None;
+        (self.wake_at, self.swept_at) = (None, now);
         self.strays.expire(now);
         self.knocks.expire(now);
         self.survey_whereabouts(now);

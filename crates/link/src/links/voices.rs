@@ -68,6 +68,9 @@ impl Links {
             if before.is_some() && !present {
                 self.table.forget_relay(slot);
             }
+            if before.is_none() && present {
+                self.table[slot].welcome_back(now, &self.common);
+            }
             if before.is_some() != present {
                 self.wake_by(Some(now));
             }

@@ -16,6 +16,18 @@ impl Uplink {
         self.gauge(&self.device(), now)
     }
 
+    /// By how much a stall that has just ended exceeds [`Pressure::lag`]. One long wake shows no lag.
+    pub fn sudden_stall(&self, now: Time) -> Duration {
+        let processor = &self.device().processor;
+        processor.just_stalled(now).saturating_sub(processor.lag(now))
+    }
+
+    /// Both together.
+    pub fn lateness(&self, now: Time) -> Duration {
+        let processor = &self.device().processor;
+        processor.lag(now).max(processor.just_stalled(now))
+    }
+
     /// As of when the device last sent anything, for timers that must not move as time passes.
     pub fn last_pressure(&self) -> Pressure {
         let device = self.device();

@@ -25,6 +25,8 @@ pub(super) struct Processor {
     long_wake_at: Option<Time>,
     /// The longest of its latest stalls, and as of when.
     worst: (Duration, Time),
+    /// Until when it has run for less time since a stall than that lasted.
+    recovers_at: Time,
 }
 
 impl Processor {
@@ -49,6 +51,12 @@ impl Processor {
     /// Nothing has been sent or read for so `long`.
     pub fn note_stall(&mut self, now: Time, long: Duration) {
         self.worst = (long.min(WORST.0).max(self.faded(now)), now);
+        self.recovers_at = self.recovers_at.max(now + long.min(WORST.0));
+    }
+
+    /// The length of a stall that has just ended, less the time since.
+    pub fn just_stalled(&self, now: Time) -> Duration {
+        self.recovers_at - now
     }
 
     /// See [`muster_net::Pressure::lag`].

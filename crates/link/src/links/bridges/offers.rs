@@ -11,11 +11,13 @@
 //!
 //! A bridge that is found is tried for all the other links.
 
+use std::time::Duration;
+
 use muster_base::{Time, ms, wire};
 
 use super::{RECENT, SOME, STAGGER};
 use crate::frame::{LinkFrame, Lost, Offer};
-use crate::link::{Link, Need, STALL, Search};
+use crate::link::{BRIDGE_LIFETIME, Link, Need, OFFER_LIFETIME, STALL, Search};
 use crate::links::Links;
 use crate::links::earshot::FLOWING;
 use crate::links::multicast::{Came, LARGE_CAMP};
@@ -54,8 +56,7 @@ impl Links {
             }
             let Some(slot) = self.member_named(&it.name) else { continue };
             let link = &mut self.table[slot];
-            self.search.fellows.retain(|it| now - it.2 < 4 * STALL && (it.0, it.1) != (from, slot));
-            self.search.fellows.push((from, slot, now));
+            link.fellows.add(now, from);
             // Its round stands for ours.
             let is_same = |ours: &&mut Search| {
                 aloud && ours.need == Need::Multicast && (ours.round > 0) == everybody
@@ -213,11 +214,11 @@ impl Links {
                 if last.is_some_and(|(by, other, at)| {
                     by == bridge && other != slot && now - at < 4 * STALL
                 }) {
-                    self.try_for_all(now, bridge);
+                    self.try_for_all(now, bridge, OFFER_LIFETIME);
                 }
             } else if link.is_lost(now) && self.common.may_guess(now) {
                 link.handle_answer(now, bridge, &mut self.common);
-                self.try_for_all(now, bridge);
+                self.try_for_all(now, bridge, OFFER_LIFETIME);
             }
         }
         self.settle(now, slot);
@@ -226,7 +227,7 @@ impl Links {
     /// If the link in `slot` has just found a new bridge, every link that is lost tries it at once.
     pub(in crate::links) fn note_relay(&mut self, now: Time, slot: Slot) {
         let Some(relay) = self.table[slot].paths.new_relay.take() else { return };
-        self.try_for_all(now, relay);
+        self.try_for_all(now, relay, BRIDGE_LIFETIME);
         // It is better than a guess. And if the last has fallen silent, so have all who are behind that.
         let old = self.table[slot].paths.replaced.take();
         let is_silent =
@@ -245,8 +246,8 @@ impl Links {
     }
 
     /// The member in `bridge` spans a cut. If that is news, it is tried for all who are lost.
-    fn try_for_all(&mut self, now: Time, bridge: Slot) {
-        if !self.common.note_cut(now, bridge) {
+    fn try_for_all(&mut self, now: Time, bridge: Slot, lasts: Duration) {
+        if !self.common.note_cut(now, bridge, lasts) {
             return;
         }
         let is_lost = |link: &Link| link.is_sought() && link.is_lost(now);

@@ -1,0 +1,47 @@
+//! Peers who are late or have just come back are not searched for, and those behind a cut still are.
+
+use muster_lab::report::RunReport;
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Options, Sim};
+
+const TURNS: &str = "talk = 'turns', talkers = 2, spurt_s = 1.5";
+
+/// The call keeps every promise, so no pair that a member can relay has a gap of over 500 ms.
+fn play(members: usize, talk: &str, steps: &str, options: Options) -> RunReport {
+    let text = format!(
+        "duration_s = 12\npeers = {members}\ncall = [{{ name = 'ops', members = '0-{}' }}]
+        network = {{ delay_ms = 25, jitter_ms = 10, loss_percent = 1 }}
+        media = {{ {talk}, late_ms = 400 }}\nstep = [{steps}]",
+        members - 1
+    );
+    let options = Options { census: true, ..options };
+    let report = Sim::new(Scenario::parse(&text, None).unwrap(), options).run().check();
+    assert!(report.violations.is_empty() && report.failures.is_empty(), "{report}");
+    report
+}
+
+fn apart_until_ten(sides: &str) -> String {
+    format!("{{ at_s = 3, do = 'split', sides = {sides} }}, {{ at_s = 10, do = 'heal' }}")
+}
+
+#[test]
+fn thirty_slow_talkers_heal_with_few_searches_and_few_pulses() {
+    let slow = Options { computing: 12.0, ..Options::default() };
+    let work = play(30, "talk = 'all'", &apart_until_ten("['0-12', '13-29']"), slow).heal_work;
+    let sent = |kinds: &[&str]| -> i64 {
+        kinds.iter().filter_map(|kind| work.get(&format!("sent {kind}"))).sum()
+    };
+    // 442 streams begin.
+    assert!(sent(&["Lost", "Reaches"]) < 400, "{work:?}");
+    assert!(sent(&["Pulse", "Probe", "Challenge", "Echo"]) < 1_800, "{work:?}");
+}
+
+#[test]
+fn a_cut_just_after_a_heal_is_bridged_in_time_with_and_without_load() {
+    for (late_wakes, at_s) in [(0, 10.4), (0, 10.6), (30, 10.4), (30, 10.6)] {
+        let cut = format!("{{ at_s = {at_s}, do = 'split', sides = ['0-9', '10-19,21-23'] }}");
+        let steps = format!("{}, {cut}", apart_until_ten("['0-20', '21-23']"));
+        let report = play(24, TURNS, &steps, Options { late_wakes, ..Options::default() });
+        assert!(report.false_evictions == 0 && report.heal_work["sent Reaches"] > 0, "{report}");
+    }
+}
