@@ -36,6 +36,7 @@ mod presence;
 mod record;
 mod round;
 mod seeker;
+mod side;
 mod stint;
 mod telling;
 #[cfg(test)]

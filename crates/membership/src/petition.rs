@@ -8,6 +8,7 @@ use muster_net::Own;
 
 use crate::ViewNumber;
 use crate::message::{Application, Fetch};
+use crate::side::Side;
 
 #[derive(Default)]
 pub(crate) struct Petition {
@@ -21,6 +22,8 @@ pub(crate) struct Petition {
     outstanding: Option<(Arc<Request>, Time)>,
     /// How many seats we were last cut off with, our own too.
     company: u8,
+    /// Which those were.
+    side: Side,
     /// How many of a camp set out from a relative with us.
     fellows: u8,
 }
@@ -57,11 +60,16 @@ impl Petition {
         (self.application, self.open_tickets) = Default::default();
     }
 
-    /// Brings up to date what is not signed. `company` is given while it can be counted.
-    pub fn update(&mut self, lacks: Fetch, company: Option<usize>, own: Own) {
-        self.company = company.map_or(self.company, |it| it.try_into().unwrap_or(u8::MAX));
+    /// Notes with whom we are cut off, while that can be seen.
+    pub fn set_side(&mut self, company: usize, side: Side) {
+        (self.company, self.side) = (company.try_into().unwrap_or(u8::MAX), side);
+    }
+
+    /// Brings up to date what is not signed.
+    pub fn update(&mut self, lacks: Fetch, is_roused: bool, own: Own) {
         let company = self.company.max(self.fellows);
         if let Some(it) = &mut self.application {
+            it.side = Side { is_roused: is_roused && !self.side.seats.is_empty(), ..self.side };
             (it.lacks, it.site, it.in_camp, it.company) = (lacks, own.site, own.in_camp, company);
         }
     }
@@ -93,6 +101,6 @@ impl Petition {
 
     /// We have a seat and a quorum.
     pub fn settle(&mut self) {
-        (self.told, self.company, self.fellows) = Default::default();
+        (self.told, self.company, self.side, self.fellows) = Default::default();
     }
 }

@@ -171,6 +171,14 @@ impl Seeker {
         }
     }
 
+    /// The same `from` a member, who names the leader's `door`.
+    pub fn handle_summons(&mut self, now: Time, from: SocketAddr, door: SocketAddr) {
+        if let Some(bout) = &mut self.bout {
+            self.rumour = Some(from);
+            bout.summon(now, door);
+        }
+    }
+
     pub fn handle_no_quorum(&mut self, now: Time, from: SocketAddr) {
         self.bout.iter_mut().for_each(|bout| bout.handle_no_quorum(now, from));
     }

@@ -59,6 +59,8 @@ pub const HUNG_WRITE: Duration = ms(15_000);
 pub const SLOW_SYNC: Duration = ms(25);
 /// The longest that a write then waits for more.
 pub const GATHER_WRITES: Duration = ms(20);
+/// The longest that the views which a returner has missed wait to be written with its seat.
+pub const SEAT_WRITE: Duration = ms(400);
 /// How soon a failed write is tried again.
 pub const WRITE_RETRY: Duration = ms(200);
 /// How long a newcomer knocks before it reports that nobody answers.

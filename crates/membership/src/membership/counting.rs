@@ -21,6 +21,8 @@ use crate::{Ballot, Seat, Seats, View, ViewNumber, Vote};
 
 /// If more would count, all wait for the certificate.
 const MAX_COUNTERS: usize = 10;
+/// So they do if more enter. Those are a side, whose heal has made work enough for everybody.
+const MAX_ENTRANTS: usize = 3;
 
 impl Membership {
     /// Whether to spend packets on saving an entrant a trip or two.
@@ -69,7 +71,8 @@ impl Membership {
             self.presence.heirs().iter().map(|it| those(&|seat| seat.incarnation == *it));
         let talks = |seat: &Seat| net.health(&seat.incarnation).is_some_and(|it| it.voice.talking);
         let waiting = Some(entrants | those(&talks));
-        let waiting = waiting.filter(|all| !entrants.is_empty() && all.len() < MAX_COUNTERS);
+        let pays = !(entrants.is_empty() || seats_many(next));
+        let waiting = waiting.filter(|all| pays && all.len() < MAX_COUNTERS);
         waiting.unwrap_or_default() | heirs.find(|it| !it.is_empty()).unwrap_or_default()
     }
 
@@ -129,6 +132,11 @@ impl Membership {
         }
         Some(())
     }
+}
+
+/// Whether `view` has too many entrants for those to count its votes.
+pub(super) fn seats_many(view: &View) -> bool {
+    view.seats.iter().filter(|seat| seat.since == view.number).count() > MAX_ENTRANTS
 }
 
 fn has_room(now: Time, net: &dyn Net, view: &View) -> bool {

@@ -19,13 +19,14 @@ use super::ahead::Later;
 use crate::limits::MAX_GUESTS;
 use crate::message::{Addresses, Answer, Application, Fetch, Flag, Guide, Message, Paxos};
 use crate::presence::Reach;
+use crate::side::may_rush;
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
 use crate::{Seat, View, ViewNumber};
 
 /// After so many, an entrant leaves it to its knocks to find out what became of its seat.
 const MAX_REMINDERS: usize = 3;
 /// The proposer guides so many at a time. The rest of a crowd spread over the other members.
-const MAX_USHERED: usize = 8;
+pub(super) const MAX_USHERED: usize = 8;
 /// With room, it shows a newcomer the way through so many views since its ticket.
 const AFFORDABLE_VIEWS: u32 = 64;
 
@@ -170,7 +171,14 @@ impl Membership {
                 leader.inspect(|it| {
                     _ = self.presence.meet(now, net, (it.device, it.incarnation), None)
                 });
-                self.catch_up.put_off(now + trip * 2 / 3);
+                // It may wait for our side.
+                let is_of_side = (2..=MAX_USHERED).contains(&self.petition.company().into());
+                let wait = if is_of_side && may_rush(&net.pressure(now)) {
+                    2 * trip
+                } else {
+                    trip * 2 / 3
+                };
+                self.catch_up.put_off(now + wait);
             }
             Some(Guide::Convoy) => self.await_convoy(now, net),
             None => {}
@@ -199,8 +207,11 @@ impl Membership {
         // In a large call the commits are too long to send to one whom the vote is about to drop.
         let next = self.round.proposals.first().filter(|_| self.presence.is_large());
         let next = next.filter(|_| self.has_spare_voters()).map(|(next, _)| next.clone());
-        let is_due = |(knocker, _): &mut (Holder, Fetch)| {
-            view.seat_of(*knocker).is_none() || next.iter().all(|it| !it.dropped(&knocker.0))
+        // So it can for a side, if there is room to send it that late.
+        let gathers = now < self.round.side_due && may_rush(&net.pressure(now));
+        let is_due = |(knocker, _): &mut (Holder, Fetch)| match view.seat_of(*knocker) {
+            Some(_) => next.iter().all(|it| !it.dropped(&knocker.0)),
+            None => !(gathers && view.dropped(&knocker.0)),
         };
         for (knocker, lacks) in Vec::from_iter(self.catch_up.wards.due.extract_if(.., is_due)) {
             self.meet_at_home(now, net, view, knocker);

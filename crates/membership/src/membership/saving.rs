@@ -70,7 +70,10 @@ impl Membership {
         }
         self.stirred |= self.disk.record().is_some_and(|record| record.watch(now));
         self.tell_of_disk();
+        let awaits_seat = self.view().is_some_and(|it| it.seat_of(self.me).is_none())
+            && (self.seeker.is_sponsored(now) || self.is_being_seated());
         let (Some(record), Some(history)) = (self.disk.record(), &self.history) else { return };
+        record.awaits_seat = awaits_seat;
         let write = record.poll_write(now, || {
             Restored::items(history, &self.voter, &self.notes, &self.trail, &self.book)
         });

@@ -8,6 +8,7 @@ use muster_net::{Fact, Net};
 
 use crate::campaign::{Campaign, Effort};
 use crate::membership::Membership;
+use crate::membership::counting::seats_many;
 use crate::message::{Message, Paxos, Proposed};
 use crate::{Ballot, Seats, Trace, View, ViewNumber, Vote};
 
@@ -61,7 +62,10 @@ impl Membership {
         next: &View,
     ) -> Proposed {
         let counters = self.counters(now, net, next);
-        net.note(now, Fact::Awaited(counters.len() > 1));
+        net.note(
+            now,
+            Fact::Awaited(counters.len() > 1 || !counters.is_empty() && seats_many(next)),
+        );
         Proposed {
             keying: self.key.keying(proposal.step()),
             addresses: self.hints(net, next, |seat| seat.since == next.number),
