@@ -60,9 +60,10 @@ impl Membership {
         Open([first.clone()].into_iter().chain(later).collect())
     }
 
-    /// Whether the last of those has a seat for us.
+    /// Whether we have no seat, and the last of those has one for us.
     pub(super) fn is_being_seated(&self) -> bool {
-        self.open_views().last().is_some_and(|it| it.seat_of(self.me).is_some())
+        self.view().is_some_and(|it| it.seat_of(self.me).is_none())
+            && self.open_views().last().is_some_and(|it| it.seat_of(self.me).is_some())
     }
 
     /// Takes part of the vote in a view that we lack.

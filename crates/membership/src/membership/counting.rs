@@ -21,8 +21,8 @@ use crate::{Ballot, Seat, Seats, View, ViewNumber, Vote};
 
 /// If more would count, all wait for the certificate.
 const MAX_COUNTERS: usize = 10;
-/// So they do if more enter. Those are a side, whose heal has made work enough for everybody.
-const MAX_ENTRANTS: usize = 3;
+/// So they do if more return. Those are a side, whose heal has made work enough for everybody.
+const MAX_RETURNERS: usize = 3;
 
 impl Membership {
     /// Whether to spend packets on saving an entrant a trip or two.
@@ -57,6 +57,13 @@ impl Membership {
         }
     }
 
+    /// Whether `next` brings back too many of the dropped for those to count its votes.
+    pub(super) fn seats_a_side(&self, next: &View) -> bool {
+        let entrants = next.seats.iter().filter(|seat| seat.since == next.number);
+        let returns = |seat: &&Arc<Seat>| self.view().is_some_and(|it| it.dropped(&seat.device));
+        entrants.filter(returns).count() > MAX_RETURNERS
+    }
+
     /// The seats of `next` that are to count its votes, if we propose it.
     pub(super) fn counters(&self, now: Time, net: &dyn Net, next: &View) -> Seats {
         if !self.all_have_room(now, net) {
@@ -71,7 +78,7 @@ impl Membership {
             self.presence.heirs().iter().map(|it| those(&|seat| seat.incarnation == *it));
         let talks = |seat: &Seat| net.health(&seat.incarnation).is_some_and(|it| it.voice.talking);
         let waiting = Some(entrants | those(&talks));
-        let pays = !(entrants.is_empty() || seats_many(next));
+        let pays = !(entrants.is_empty() || self.seats_a_side(next));
         let waiting = waiting.filter(|all| pays && all.len() < MAX_COUNTERS);
         waiting.unwrap_or_default() | heirs.find(|it| !it.is_empty()).unwrap_or_default()
     }
@@ -132,11 +139,6 @@ impl Membership {
         }
         Some(())
     }
-}
-
-/// Whether `view` has too many entrants for those to count its votes.
-pub(super) fn seats_many(view: &View) -> bool {
-    view.seats.iter().filter(|seat| seat.since == view.number).count() > MAX_ENTRANTS
 }
 
 fn has_room(now: Time, net: &dyn Net, view: &View) -> bool {

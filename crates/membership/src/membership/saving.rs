@@ -70,8 +70,8 @@ impl Membership {
         }
         self.stirred |= self.disk.record().is_some_and(|record| record.watch(now));
         self.tell_of_disk();
-        let awaits_seat = self.view().is_some_and(|it| it.seat_of(self.me).is_none())
-            && (self.seeker.is_sponsored(now) || self.is_being_seated());
+        // Not before we are proposed: a small call would see by that write whether our disk hangs.
+        let awaits_seat = self.is_being_seated();
         let (Some(record), Some(history)) = (self.disk.record(), &self.history) else { return };
         record.awaits_seat = awaits_seat;
         let write = record.poll_write(now, || {

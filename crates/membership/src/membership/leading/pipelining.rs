@@ -49,7 +49,7 @@ impl Membership {
         let stay = Vec::from_iter(staying.map(|seat| (seat.device, seat.incarnation)));
         let Draft { mut changes, entrants, .. } = draft;
         changes.push(Change::Ahead);
-        (self.companions_due(now, within, &entrants) <= now).then_some(())?;
+        (self.companions_due(now, net, within, &entrants) <= now).then_some(())?;
         let (epoch, keying) = self.key.commit(within, &stay, &entrants)?;
         let step =
             Arc::new(Step { changes, leader: self.me.0, ticket: None, keying: keying.digest() });

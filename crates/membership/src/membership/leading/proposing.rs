@@ -8,7 +8,6 @@ use muster_net::{Fact, Net};
 
 use crate::campaign::{Campaign, Effort};
 use crate::membership::Membership;
-use crate::membership::counting::seats_many;
 use crate::message::{Message, Paxos, Proposed};
 use crate::{Ballot, Seats, Trace, View, ViewNumber, Vote};
 
@@ -64,7 +63,7 @@ impl Membership {
         let counters = self.counters(now, net, next);
         net.note(
             now,
-            Fact::Awaited(counters.len() > 1 || !counters.is_empty() && seats_many(next)),
+            Fact::Awaited(counters.len() > 1 || !counters.is_empty() && self.seats_a_side(next)),
         );
         Proposed {
             keying: self.key.keying(proposal.step()),
