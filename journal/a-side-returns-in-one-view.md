@@ -1,0 +1,56 @@
+# A side returns in one view
+
+Area: speed. Status: decided.
+
+All figures are simulated, at `--computing 1`, on links of 25 to 35 ms that lose 1%, unless they are said to be real. "Seven of 50" is one call that is healed after 10 s, on twelve seeds.
+
+## The problem
+
+Seven returners took 4.5 views, and every member paid for each: a commit, two syncs, a certificate, and a copy of its vote to each entrant.
+The leader waited for a side only while over an eighth of the call was missing, by a guess from its history. So it proposed the first knock at once, and each straggler ahead of that.
+
+The side also learnt of the heal late. Its members knock in turn. The first was answered at 70 ms, told the rest at 100, and their knocks reached the leader at 130.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Wait for as many as the knock's `company` counts | Tried as a switch: one view, but 20 ms more for everybody. A count cannot leave out one who has hung up |
+| Each of a side knocks as often as a lone returner | Not built: seven times the knocks, for as long as the cut lasts |
+| One knock carries all their requests | Not built: one request fills a datagram |
+| Members lodge a request with the leader in advance | Not built. It is the only way to 160 ms for all, but costs a key package for each seat, and would seat those who are not back |
+| **A knock names its side, whoever gets the first summons the rest, and the leader waits for those names** | Chosen |
+
+A summons is a knock that wants no answer, so it needs no link and no new datagram. It names the leader's device and no address, so a forged one sends nobody to a new place, and counts as any other sign.
+It is not sent on thin or shared links, where the first tells the rest as before.
+
+The leader waits two round trips, or while they keep coming, for 300 ms at most, and twice its own lag longer if it is short of processors. Any entrant who was not dropped ends the wait.
+
+## What each part gains
+
+| Seven of 50, for one heal | Before | After | By |
+| --- | --- | --- | --- |
+| Views; commits followed | 4.5; 201 | 1; 42 | The names, and the wait |
+| Proposals; votes; certificates | 650; 194; 656 | 258; 42; 104 | The same |
+| Copies of votes | 1,031 | 0 | Nobody counts a view that brings back over three. That costs them a trip |
+| The last request reaches the leader, ms, in one run | 138 | 110 | The summons |
+| Fetches; downloads' datagrams | 5; 65 | 0; 57 | One download, held until the proposal. One who has long been cut off no longer hurries to fetch |
+| Syncs | 423 | 90 | One view. Of those, 7 by a returner's single write |
+| Knocks and summonses; answers; wishes | 19; 20; 27 | 20; 14; 14 | One who gets its drop with its seating does not knock again |
+| All datagrams but voice | 6,566 | 3,953 | |
+| CPU, ms | 1,533 | 814 | |
+| On the air: p50; the slowest of 84, ms | 282; 338 | 277; 324 | The summons pays for the copies |
+
+In `split_33_27` the median went from 389 ms to 349, on six seeds. On 200 fresh seeds of the search, of up to 24 peers, 11 failed before and 10 after, none on safety.
+
+## The syncs on a returner's path
+
+One is needed at the voters, before their votes, and one at the returner, before it reports its seat. A restarted one has a third, before it uses its new life.
+But it also wrote the views that it had missed, and its seat then queued behind that write. Nobody waits for those, so they now wait for the seat, for 400 ms at most.
+
+## Wrong guesses
+
+- **That the missed views could wait from the sponsor's answer on.** A call of one learns from that very write that a returner's disk hangs. It seated such a returner, and froze. They now wait only once the seat is proposed.
+- **That any member should summon.** Three knocks get through before the first answer, so three did. Now only the leader does, unless the side does not know who that is.
+- **That no view of many entrants should be counted.** A rush of newcomers is no heal, and keeps its trip.
+- **That two round trips were enough.** With real processes on too few cores the last came 100 to 300 ms later, and then waited 230 ms for a second view. Hence the lag.
