@@ -147,6 +147,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Where the time goes](where-the-time-goes.md) | measured |
 | [Sixty who all talk, on eight cores](a-busy-processor.md) | decided |
 | [Checking each signature once](a-quicker-lab.md) | decided |
+| [A side returns in one view](a-side-returns-in-one-view.md) | decided |
 | [Fewer packets from a talker that is short of processor time](a-starved-talker.md) | decided |
 | [Each signature is checked once](checked-once.md) | decided |
 | [What a wake costs](cold-wakes.md) | decided |
