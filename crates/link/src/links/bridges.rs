@@ -116,6 +116,13 @@ impl Links {
         link.missed.take_if(|search| matches!(search.need, Need::Talk | Need::Multicast));
     }
 
+    /// The multicast that has just come from `peer` ends its talk.
+    pub fn hear_end(&mut self, peer: &Incarnation) {
+        if let Some(slot) = self.table.find(peer) {
+            self.table[slot].reception.has_stopped = true;
+        }
+    }
+
     /// Our talk's envoys to the site of `peer` have all fallen silent.
     pub fn miss_site(&mut self, now: Time, peer: &Incarnation) {
         let Some(slot) = self.table.find(peer) else { return };

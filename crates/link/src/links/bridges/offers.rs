@@ -78,7 +78,10 @@ impl Links {
             let is_ahead = link.reception.heard.next() >= it.multicasts.saturating_add(least)
                 && now - link.reception.heard_at < if it.blind { RECENT } else { FLOWING };
             let is_newer = |at: Time| now - at < ms(it.silence_ms.into()).min(10 * STALL) * 3 / 4;
-            if is_ahead && self.is_near(&self.table[from].peer) {
+            if is_ahead && !it.blind && self.table.len() > LARGE_CAMP && link.reception.has_stopped
+            {
+                // The talk has only just ended.
+            } else if is_ahead && self.is_near(&self.table[from].peer) {
                 misses_talk |= !it.blind;
                 // One offer is enough, since a bridge repeats everything.
                 if !std::mem::replace(&mut has_offered, true) {
