@@ -277,6 +277,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Views came faster than a site could download them](views-outrun-a-site.md) | partly fixed |
 | [A speaker without the newest key waited as if in a camp](a-keyless-speaker-waits-as-in-a-camp.md) | fixed |
 | [Audio that was too long for a path was lost for good](audio-too-long-for-its-path.md) | fixed |
+| [A large camp leased a bridge for a talk that had ended](bridge-for-a-talk-that-had-ended.md) | fixed |
 | [A small camp took seconds to find a bridge in mid-talk](camp-finds-a-bridge-late.md) | fixed |
 | [A paused receiver showed a cap, and jitter kept it](cap-from-a-paused-receiver.md) | fixed |
 | [Checks of paths filled a Wi-Fi without multicast](checks-of-paths-fill-a-radio.md) | fixed |
