@@ -75,7 +75,11 @@ impl Count {
             let sheet = channel.and_then(|it| sheets.get(&Some(it.clone())));
             // A team that the order names is not made complete by being broken up.
             let is_named = !to.is_empty();
-            let is_broken_up = is_named && !belong.iter().any(|it| may_answer(&it));
+            let has_acknowledged =
+                |who| best.get(who).is_some_and(|it| it.1 == Answer::Acknowledged);
+            let is_alone =
+                !belong.iter().any(|it| may_answer(&it)) && !former.iter().any(has_acknowledged);
+            let is_broken_up = is_named && (belong.is_empty() || is_alone);
             let belong = if is_broken_up { &(belong | former) } else { belong };
             // Whoever has been taken off is let off, unless the order waits for them.
             let is_owed = |who: &&Who| {
