@@ -182,9 +182,9 @@ fn whoever_either_call_had_dropped_can_be_expelled_after_their_merge() {
     site.split(&["0,1", "2", "3,4", "5"]).advance(5_000).split(&["0,1,3,4", "2", "5"]);
     site.becomes_call_of("0,1,3,4", 30_000).advance(20_000);
     site.restart("0,1,3,4", "intact").becomes_call_of("0,1,3,4", 10_000);
-    for (subject, voters) in [(2, [0, 3, 4]), (5, [3, 0, 1])] {
+    for (subject, voters) in [(2, &[0, 3, 4, 1][..]), (5, &[3, 0, 1])] {
         let device = site.device(subject);
-        for voter in voters {
+        for &voter in voters {
             site.advance(200).command(voter, |peer, now, id| peer.expel(now, id, device)).unwrap();
         }
         site.within(1_000, |it| bars(it, 0, subject));
