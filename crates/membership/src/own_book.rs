@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::fetching::{Fetching, Gap};
 pub(crate) use self::fetching::{Page, Want};
 pub use self::stays::OwnStay;
+pub(crate) use self::stays::Returns;
 use crate::View;
 
 /// The most hang-ups that are kept. The oldest go.

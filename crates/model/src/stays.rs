@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
-use muster_base::Incarnation;
-use muster_consensus::{Purpose, StayId};
+use muster_base::{BranchId, Incarnation};
+use muster_consensus::{Purpose, StayId, ViewNumber};
 use muster_membership::OwnStay;
 
 /// The shipped rules, or all but one.
@@ -24,6 +24,8 @@ pub enum Rule {
     RegroupRevives,
     /// A seat in another stay is never mended.
     NoNewSeat,
+    /// A stay that has moved on its disk's word alone is as good as any.
+    MoveIsProof,
 }
 
 /// What must not happen.
@@ -80,12 +82,18 @@ struct State {
     snapshot: Option<(Device, bool, bool)>,
     /// The person is out, whatever an old disk says. They come back only by a seat or by asking.
     has_hung_up: bool,
-    /// An old disk has undone a hang-up, and has not gone back to a branch that recorded it.
+    /// An old disk has undone a hang-up that its own branch has not recorded.
     is_traceless: bool,
-    /// It has undone one that its branch has recorded, and has no seat yet.
+    /// It has had no seat since a restart.
+    is_recalled: bool,
+    /// The disk of that restart has undone a hang-up.
     is_undone: bool,
+    /// It has moved in that stay, which ends wherever its hang-up is known.
+    is_revived: bool,
     /// The stay in the author's view, and whether the reader had settled there and has only been moved since.
     seen: Option<(StayId, bool)>,
+    /// That view.
+    seen_at: Option<(BranchId, ViewNumber)>,
     /// Once it is written: whether the reader had hung up.
     text: Option<bool>,
     /// The hang-ups, restarts and moves that are still allowed.
@@ -103,8 +111,11 @@ pub fn check(rule: Rule, many: [u8; 3]) -> (usize, Option<(Breach, Vec<Step>)>) 
         snapshot: None,
         has_hung_up: false,
         is_traceless: false,
+        is_recalled: false,
         is_undone: false,
+        is_revived: false,
         seen: None,
+        seen_at: None,
         text: None,
         budget: many,
     };
@@ -129,10 +140,15 @@ impl State {
         let ((stay, has_stayed), had_hung_up) = self.seen.zip(self.text)?;
         let reads = self.device.is_in
             && self.seat() == Some(stay)
-            && (rule == Rule::SeatIsProof || self.device.stay.current() == stay);
+            && (rule == Rule::SeatIsProof || self.device.stay.current() == stay)
+            && (rule == Rule::MoveIsProof || self.device.stay.vouches_for(self.seen_at));
         match (reads, had_hung_up) {
             (true, true) if !self.is_traceless => Some(Breach::LeaverReads),
-            (false, _) if has_stayed && !self.is_traceless && self.is_settled(rule) => {
+            (false, _)
+                if has_stayed
+                    && !(self.is_traceless || self.is_revived)
+                    && self.is_settled(rule) =>
+            {
                 Some(Breach::StayerMisses)
             }
             _ => None,
@@ -142,12 +158,14 @@ impl State {
     fn after(&self, step: Step, rule: Rule) -> Option<Self> {
         let (mut next, life) = (self.clone(), incarnation(self.life));
         let (list, Device { branch, stay, is_in }) = (self.lists[self.device.branch], self.device);
-        // Only a disk speaks for a stay that restarts in mid-move.
+        // Only a disk speaks for a stay that restarts in mid-move, or moves just after a restart.
         let is_stay_at_risk = matches!(step, Step::HangUp | Step::RestartOld)
-            || step == Step::Restart && stay.purpose(life) != Purpose::Return;
+            || step == Step::Restart && stay.purpose(life) != Purpose::Return
+            || step == Step::Move && self.is_recalled;
         next.seen.iter_mut().for_each(|it| it.1 &= !is_stay_at_risk);
-        next.is_traceless |= self.is_undone && step == Step::Move;
+        next.is_revived |= self.is_undone && step == Step::Move;
         next.is_undone &= step != Step::Seat;
+        next.is_recalled &= step != Step::Seat;
         match (step, list) {
             (Step::HangUp, _) if is_in => {
                 next.budget[0] = self.budget[0].checked_sub(1)?;
@@ -191,14 +209,16 @@ impl State {
                     next.is_traceless |= has_hung_up && !is_recorded;
                     next.is_undone |= has_hung_up;
                 }
+                next.is_recalled = true;
                 if rule != Rule::DiskIsProof {
                     next.device.stay = next.device.stay.recalled(incarnation(next.life));
                 }
                 // Its branch may be out of reach.
                 return Some(next);
             }
-            (Step::Look, Listing::Seated(stay, _)) if self.seen.is_none() => {
-                next.seen = Some((stay, self.is_settled(rule)))
+            (Step::Look, Listing::Seated(stay, life)) if self.seen.is_none() => {
+                (next.seen, next.seen_at) =
+                    (Some((stay, self.is_settled(rule))), Some(self.place(life)))
             }
             (Step::Write, _) if self.seen.is_some() && self.text.is_none() => {
                 next.text = Some(self.has_hung_up)
@@ -220,6 +240,11 @@ impl State {
         }
     }
 
+    /// The view of the reader's branch that seats it in this `life`.
+    fn place(&self, life: u8) -> (BranchId, ViewNumber) {
+        (BranchId([self.device.branch as u8; 16]), ViewNumber(life.into()))
+    }
+
     /// Whether the reader asks for nothing more.
     fn is_settled(&self, rule: Rule) -> bool {
         let is_right = |it| it == self.device.stay.current() || rule == Rule::NoNewSeat;
@@ -233,7 +258,12 @@ impl State {
             Listing::Left(stay) => (None, Some(stay)),
         };
         let seated = self.seat();
-        self.device.stay.follow(incarnation(self.life), listed, left, seated);
+        self.device.stay.follow(
+            (incarnation(self.life), self.place(self.life)),
+            listed,
+            left,
+            seated,
+        );
     }
 }
 

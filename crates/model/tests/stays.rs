@@ -24,6 +24,7 @@ fn each_rule_is_needed() {
         (Rule::TakeBackKeepsTheStay, Breach::LeaverReads),
         (Rule::SeatIsProof, Breach::LeaverReads),
         (Rule::RegroupRevives, Breach::LeaverReads),
+        (Rule::MoveIsProof, Breach::LeaverReads),
         (Rule::NoNewSeat, Breach::StayerMisses),
     ] {
         assert_eq!(check(rule, [1, 1, 2]).1.map(|it| it.0), Some(breach), "{rule:?}");

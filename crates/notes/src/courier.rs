@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Incarnation, Time, ms};
+use muster_base::{BranchId, CallId, DeviceId, Incarnation, Time, ms};
 use muster_consensus::{Seat, Seats, Stay, StayId, View, ViewNumber};
 use muster_keys::EpochSecret;
 use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
@@ -116,6 +116,8 @@ pub struct Scope<'a> {
     pub has_ended: &'a dyn Fn(Stay) -> bool,
     /// The stay that the person is in, unless they have hung up.
     pub stay: Option<StayId>,
+    /// Whether they are sure to have been in it when a text was written, under the key of this view if that is known.
+    pub vouches_for: &'a dyn Fn(Option<(BranchId, ViewNumber)>) -> bool,
     /// Whether a member has just shown that its person is in this branch.
     pub is_present: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether this is the person's call. In a relative we only take notes, and say that we have.

@@ -54,7 +54,7 @@ pub(crate) enum Word {
     Lore(Vec<Fact>),
     /// The reply: the prints of those facts, and the sum of all that the sender has.
     Learnt(Vec<NoteId>, u64),
-    /// The reply to a text for a stay that the sender has ended, though its seat still names it.
+    /// The reply to a text for a stay that the sender has ended or cannot prove, though its seat names it.
     Declines(NoteId),
 }
 

@@ -9,7 +9,7 @@ use crate::message::Message;
 use crate::own_book::OwnStay;
 use crate::ticket::ticket_gate;
 use crate::tuning::DROP_AFTER;
-use crate::{Listing, Memento, View};
+use crate::{Listing, Memento, View, ViewNumber};
 
 /// How many relatives a record names, and for how many of those a member answers knocks.
 const MAX_RELATIVES: usize = 64;
@@ -124,6 +124,18 @@ impl Membership {
         }
     }
 
+    /// See [`OwnStay::vouches_for`].
+    pub fn vouches_for(&self, written: Option<(BranchId, ViewNumber)>) -> bool {
+        self.notes.stay.vouches_for(written)
+    }
+
+    /// See [`OwnStay::take_proof`].
+    pub fn take_proof(&mut self, own: &Self) {
+        if self.notes.stay.take_proof(&own.notes.stay) {
+            self.save_notes();
+        }
+    }
+
     /// Whether `member` has just shown that its person is in this branch, in the stay of its seat.
     pub fn is_present(&self, now: Time, member: &DeviceId) -> bool {
         !self.has_slept(now) && self.presence.is_present(member)
@@ -156,6 +168,9 @@ impl Membership {
 
     /// Finds what `view` has to learn from our book, and fetches what that lacks.
     pub(super) fn keep_book(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let others = self.presence.seats().iter().filter(|it| it.device != self.me.0);
+        let level = others.filter(|it| it.heard_at.is_some() && it.status.view == view.number);
+        self.notes.stay.confirm_by(level, view.seats.len());
         let Some(seat) = view.index(&self.me.0).filter(|_| view.seat_of(self.me).is_some()) else {
             return;
         };

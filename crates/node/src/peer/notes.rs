@@ -145,6 +145,7 @@ impl Peer {
                     is_heard: &|device| line.heard_in(device).is_some(),
                     has_ended: &|stay| call.membership.has_ended(stay),
                     stay: call.membership.own_stay(),
+                    vouches_for: &|written| call.membership.vouches_for(written),
                     is_present: &|device| call.membership.is_present(now, device),
                     gives,
                     repeats: line.is_open() || line.awaits_only_bars(),

@@ -285,7 +285,11 @@ impl Courier {
                 let age = gloss.age.filter(|_| !letter.is_old);
                 let (mut stays, unseen) =
                     (gloss.stays.unpack(letter.view), rare.unseen.unpack(letter.view));
-                if stays.remove(&me).is_some_and(|it| it != cx.stay) && unseen.contains(&me) {
+                let moment = gloss.moment.unpack(letter.view);
+                // A text from before its author's key is given the first instant of that.
+                let written = moment.filter(|it| !it.1.after.is_zero()).map(|it| (it.0, it.1.view));
+                let has_stayed = |stay| stay == cx.stay && (cx.vouches_for)(written);
+                if stays.remove(&me).is_some_and(|it| !has_stayed(it)) && unseen.contains(&me) {
                     return letter.replies.push(Word::Declines(note.id()));
                 }
                 if let Some(earlier) =
@@ -309,7 +313,7 @@ impl Courier {
                     held.marks.doubts =
                         Doubts { is_open: author == me && !stays.is_empty(), stays };
                     let memory = &mut held.marks.memory;
-                    memory.moment = gloss.moment.unpack(letter.view);
+                    memory.moment = moment;
                     if held.note.body.length() > 0 {
                         memory.shown.clone_from(&gloss.shown);
                         held.marks.answered = gloss.shown.get(&me) == Some(&true);

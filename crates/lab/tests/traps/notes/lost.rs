@@ -244,19 +244,6 @@ fn a_text_from_a_dead_spot_is_only_offered_to_a_newcomer_once_either_has_restart
 }
 
 #[test]
-fn a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up() {
-    muster_known::issue("A leaver's old record can take a text", "the leaver has it", || {
-        let mut call = Incident::with_members(5);
-        call.make("4", "snapshot").split(&["3", "0-2,4"]).advance(4_000).make("4", "leave");
-        call.advance(4_000).make("3", "text").advance(500).split(&["3-4", "0-2"]);
-        call.make("4", "join").advance(100).restart("4", "old").advance(5_000).make("3", "regroup");
-        call.advance(1_000).make("4", "regroup").advance(12_000);
-        assert_eq!(call.members(3), [3, 4]);
-        assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
-    });
-}
-
-#[test]
 fn a_text_grows_older_while_its_sender_sleeps() {
     let mut call = Incident::with_members(5);
     call.split(&["3", "0-2,4-5"]).advance(4_000).make("3", "text").advance(100).make("3", "pause");

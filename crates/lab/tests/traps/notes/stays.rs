@@ -125,3 +125,41 @@ fn a_whole_call_that_takes_its_hang_ups_back_keeps_its_seats_and_its_leader() {
     call.make("0", "text").within(1_000, |call| (1..4).all(|it| texts(call, it).len() == 1));
     call.finish();
 }
+
+/// Peer 4 hangs up, and peer 0 then writes in a dead spot. Peer 4 comes back beside it, on a disk from before.
+fn written_before_an_old_disk() -> Incident {
+    let mut call = Incident::with_members(5);
+    call.make("4", "snapshot").split(&["0", "1-4"]).advance(4_000).make("4", "leave");
+    call.advance(4_000).make("0", "text").advance(500).split(&["0,4", "1-3"]);
+    call.make("4", "join").advance(100).restart("4", "old").advance(5_000);
+    call
+}
+
+#[test]
+fn a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up() {
+    for order in [["0", "4"], ["4", "0"]] {
+        let mut call = written_before_an_old_disk();
+        order.iter().for_each(|it| _ = call.make(it, "regroup").advance(1_000));
+        call.becomes_call_of("0,4", 9_000);
+        is_only_offered(call, 4);
+    }
+}
+
+/// The regroup seats it again after its restart, which proves nothing of the time before.
+#[test]
+fn so_it_does_if_the_leaver_restarts_in_its_regroup_before_the_text_comes() {
+    let mut call = written_before_an_old_disk();
+    call.make("4", "regroup").advance(1_000).restart("4", "intact").advance(8_000);
+    call.make("0", "regroup").becomes_call_of("0,4", 9_000);
+    is_only_offered(call, 4);
+}
+
+#[test]
+fn whoever_has_moved_on_its_disk_s_word_gets_the_texts_of_later_dead_spots() {
+    let mut call = Incident::with_members(7);
+    call.split(&["0-2", "3-6"]).advance(4_000).restart("2", "intact").advance(5_000);
+    call.make("0", "regroup").advance(1_000).make("1,2", "regroup").becomes_call_of("0-2", 9_000);
+    call.advance(2_000).split(&["0", "1,2", "3-6"]).advance(4_000).make("0", "text").advance(500);
+    call.restart("2", "intact").advance(3_000).split(&["0-2", "3-6"]);
+    call.within(9_000, |call| texts(call, 2).len() == 1);
+}

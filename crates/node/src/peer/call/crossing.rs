@@ -261,6 +261,7 @@ impl Call {
         let [own, trial] = self.pair(from, to).expect("both are held");
         trial.membership.follow_heading(None, Lead::Headed);
         trial.membership.answer_again(cx.now, &own.membership);
+        trial.membership.take_proof(&own.membership);
         self.retire(cx, from, to);
         cx.actions.extend(self.branch(to).into_iter().flat_map(|it| it.standing(cx.now)));
     }
