@@ -36,7 +36,7 @@ An assignment's pass names its own deputy and period, and says nothing of the ca
 A shown card of the office overrules an enrolment. Otherwise a thief with altered code could enrol anybody's device, and that would lapse when the office revoked the thief.
 
 **The wrong guess** was that the lab could then judge a walk-in by its card alone. Seed 12 of the deputies' search showed the window: a speaker got the closing in a heal of 400 ms, and not the enrolment, and a walk-in on a kept channel heard it.
-The leak lasts until the enrolment or the card comes, which both do once that walk-in has a seat. The lab now demands silence from whoever holds the enrolment. **That window is open,** and only the first option closes it.
+The leak lasts until the enrolment or the card comes, which both do once that walk-in has a seat. The lab now demands silence from whoever holds the enrolment. **That window is open,** and only the first option closes it: see [the bug](bugs/lapsed-walk-in-hears-a-moment.md).
 
 ### A revocation outlasts its deputy
 
@@ -67,7 +67,9 @@ A guest keeps its sound from those, counts them as silent, and refuses them a se
 
 **The wrong guess** was that guests need refuse only the revoked. A device that had been moved off, and did not heed that, was dropped, and then let in again by a guest who took over from the leader that refused it.
 
-**What stays.** Guests who are left alone, or have restarted, let the excluded back in. A guest who has just come can be heard for up to 250 ms and a trip, before its tips.
+**Later** a tip was made to [outlast its teller and a restart](bugs/guests-alone-let-the-excluded-in.md), and to be about a pass and not a seat.
+
+**What stays.** A guest who has just come can be heard for up to 250 ms and a trip, before its tips.
 
 ## Measured
 

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Time, ms};
-use muster_org::{Channel, Credential, Grounds, Issuer, Notices, Out, Pass, Plan, Summary};
+use muster_org::{Channel, Credential, Grounds, Issuer, Notices, OrgId, Out, Pass, Plan, Summary};
 
 pub(crate) use self::tips::{Pair, Tip, TipList};
 use self::tips::{Telling, Tips};
@@ -111,13 +111,15 @@ impl Exclusions {
     }
 
     /// What a guest is to be told of `view`.
-    pub fn tips_for(&self, it: Setting, view: &View) -> Vec<Tip> {
-        let seated = view.seats.iter().map(|seat| (seat.device, Some(seat.since)));
-        let gone = view.absent.iter().map(|gone| (gone.device, None));
+    pub fn tips_for(&self, it: Setting, organisation: OrgId, view: &View) -> Vec<Tip> {
+        let seated = view.seats.iter().map(|seat| seat.device);
+        let gone = view.absent.iter().map(|gone| gone.device);
         // Guests are warned of a notice with the notice itself.
         let out = |device| self.out(it, &device).filter(|why| *why != Out::Noticed);
-        let tip = |(device, since)| {
-            Some(Tip { device, since, alias: self.of_listed(it, &device)?, out: out(device) })
+        let tip = |device| {
+            let (alias, assignment) =
+                (self.of_listed(it, &device)?, view.lines.assignment_of((&device).into()));
+            Some(Tip { device, organisation, assignment, alias, out: out(device) })
         };
         seated.chain(gone).filter_map(tip).collect()
     }

@@ -49,10 +49,12 @@ pub(crate) enum Papers {
     Share(Share),
     /// Asks for the next page of the set with this summary, or says that the sender has had it all.
     Shared(Summary, Option<NoticeRange>),
-    /// Whom the deputies' plan keeps out, for a guest.
-    Tips(TipList),
+    /// Whom the plan of this organisation keeps out, for a guest.
+    Tips(muster_org::OrgId, TipList),
     /// The sender has had the list with this number.
     Tipped(u32),
+    /// The sender keeps tips whose teller has gone, and asks for the receiver's.
+    AnyTips,
 }
 
 /// Some of a set of notices, and where the receiver should go on from, unless that was all.

@@ -152,6 +152,44 @@ fn a_guest_who_was_away_when_a_tip_was_withdrawn_does_not_keep_it() {
     });
 }
 
+/// Peer 1 is excluded and does not heed that. The last card holder then goes.
+fn left_alone(is_revoked: bool) -> Incident {
+    let mut site = among_guests(0);
+    match is_revoked {
+        true => _ = site.edit(0, PlanEdit::Revoke("K1".into())),
+        false => _ = site.assign(0, "1", &[], &[MED]),
+    }
+    site.becomes_call_of("0,2-4", 2 * SOON).advance(SOON).split(&["0,2-4", "1"]);
+    site.command(0, muster_node::Peer::leave).unwrap();
+    site.advance(SOON).make("0", "kill").becomes_call_of("2-4", SOON);
+    site
+}
+
+#[test]
+fn guests_who_are_left_alone_keep_the_excluded_out() {
+    for (is_revoked, restarts) in [false, true]
+        .into_iter()
+        .flat_map(|it| [&[][..], &["2", "3", "4"], &["2-4"]].map(|all| (it, all)))
+    {
+        let mut site = left_alone(is_revoked);
+        restarts.iter().for_each(|it| _ = site.restart(it, "intact").advance(SOON));
+        site.heal();
+        for _ in 0..40 {
+            let members = site.advance(SOON / 10).members(2);
+            assert_eq!(members, [2, 3, 4], "revoked: {is_revoked}, after {restarts:?}");
+        }
+        assert!(site.are_apart("2-4", "1"));
+    }
+}
+
+#[test]
+fn guests_who_were_left_alone_take_the_next_card_holder_s_word() {
+    let mut site = left_alone(false);
+    site.restart("2-4", "intact").advance(SOON).split(&["0,1", "2-4"]).restart("0", "intact");
+    site.show_lan("0", 0).go_up("0").edit(0, PlanEdit::Close(Vec::new()));
+    site.advance(SOON).heal().show_lan("0-4", 0).becomes_call_of("0-4", 8 * SOON);
+}
+
 #[test]
 fn guests_talk_again_to_whoever_is_moved_back() {
     for_seeds(0..4, |seed| {
@@ -332,6 +370,21 @@ fn an_assignment_lifts_no_bar() {
     assert!(site.is_call_of("0-2") && site.are_apart("0-2", "3"));
 }
 
+/// The deputy who closes the period has never heard of the walk-in.
+#[test]
+fn a_lapsed_walk_in_hears_nobody_who_holds_the_closing() {
+    let mut site = Incident::by_hand_with(4, "network.delay_ms = 10");
+    site.issue_cards("0-2", &[MED]).commission("0,1", &[]).make_heedless(3).show_lan("0-3", 0);
+    site.split(&["0,3", "1,2"]).go_up("1,2").becomes_call_of("1,2", SOON);
+    assert!(site.vouch(0, 3, vec![MED.parse().unwrap()]));
+    site.advance(SOON).make("0,3", "kill").edit(1, PlanEdit::Close(vec![MED.parse().unwrap()]));
+    site.advance(SOON).heal().restart("3", "intact").show_lan("3", 0).go_up("3");
+    let has_heard = (0..200).any(|_| site.advance(100).hears(3, 2));
+    muster_known::issue("A lapsed walk-in can hear a moment", "it has heard", || {
+        assert!(!has_heard, "it has heard");
+    });
+}
+
 #[test]
 fn a_revocation_and_a_closing_are_not_refused_while_a_walk_in_is_awaited() {
     let mut site = Incident::by_hand_with(4, "seed = 1\nnetwork.delay_ms = 10");
@@ -459,15 +512,4 @@ fn those_shifts_notice_a_count_that_leaves_out_the_moved() {
     let options = Options { sabotage: Some(Sabotage::CountWithoutThePlan), ..Options::default() };
     let failures = (0..200).flat_map(|seed| play(WITH_ORDERS + seed, options).failures);
     assert!(failures.into_iter().any(|(_, it)| it.detail.contains("is complete on")));
-}
-
-#[test]
-fn guests_who_are_left_alone_keep_the_excluded_out() {
-    let mut site = among_guests(0);
-    site.assign(0, "1", &[], &[MED]).becomes_call_of("0,2-4", 2 * SOON).advance(SOON);
-    site.command(0, muster_node::Peer::leave).unwrap();
-    site.advance(SOON).make("0", "kill").advance(4 * SOON);
-    muster_known::issue("Guests alone let the excluded in", "a seat", || {
-        assert!(!site.members(2).contains(&1), "it has a seat");
-    });
 }

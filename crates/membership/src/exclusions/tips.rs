@@ -1,28 +1,35 @@
 //! Guests hold no plan, so card holders tell them whom it keeps out of their call.
 //!
-//! As with a warning, a guest then keeps its sound from that device, and counts it as silent. But a move can be undone
-//! after the teller has gone, so a tip is about one seat, and is not saved. See `journal/out-is-out.md`.
+//! As with a warning, a guest then keeps its sound from that device, and counts it as silent. A tip is saved, and
+//! outlasts its teller. But a move can be undone, so the guest then asks each member, and takes any card holder's word. See
+//! `journal/out-is-out.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Time, ms};
-use muster_book::Line;
+use muster_book::DevicePrint;
 use muster_keys::Holder;
-use muster_org::{Out, Pass};
+use muster_org::{OrgId, Out, Pass};
 use serde::{Deserialize, Serialize};
 
 use crate::{View, ViewNumber};
 
 /// A guest that has not answered is told again after so long.
 const REPEAT: Duration = ms(500);
+const MAX_TIPS: usize = 2 * crate::MAX_MEMBERS;
+
+/// A deputy, and a period.
+type Assignment = (DevicePrint, u16);
 
 /// One device that the plan keeps out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tip {
     pub device: DeviceId,
-    /// The view that has seated it, unless it has no seat.
-    pub since: Option<ViewNumber>,
+    /// Whose plan that is.
+    pub organisation: OrgId,
+    /// That by which it came, unless it came by its card.
+    pub assignment: Option<Assignment>,
     /// None if it is only off this channel.
     pub out: Option<Out>,
     /// What stands for it where a ticket is said to be kept from it.
@@ -58,9 +65,16 @@ pub(crate) struct Telling {
     sent: BTreeMap<Incarnation, (u32, Option<Time>, Pair)>,
 }
 
-/// The guest's: the last list of each teller, with the life that has sent it.
+/// The guest's.
 #[derive(Default)]
-pub(crate) struct Tips(BTreeMap<DeviceId, ((Incarnation, Pair), TipList)>);
+pub(crate) struct Tips {
+    /// The last list of each teller.
+    lists: BTreeMap<DeviceId, (Pair, TipList)>,
+    /// See [`Self::keep`]. Oldest first.
+    kept: Vec<Tip>,
+    /// Who has been asked about those.
+    asked: BTreeSet<Pair>,
+}
 
 impl Telling {
     /// Takes today's `tips`, and gives those of the `guests` who are to be sent the list now. Unless it `is_ours` to
@@ -87,62 +101,101 @@ impl Telling {
         guests.into_iter().map(|(voice, ..)| voice).collect()
     }
 
+    /// A guest wants our list, even if that is empty.
+    pub fn handle_question(&mut self, from: Incarnation, pair: Pair) {
+        self.list.number = self.list.number.max(1);
+        self.sent.insert(from, (0, None, pair));
+    }
+
     pub fn handle_receipt(&mut self, from: Incarnation, number: u32) {
         self.sent.get_mut(&from).filter(|it| it.0 == number).into_iter().for_each(|it| it.1 = None);
     }
 }
 
 impl Tips {
-    /// Takes a member's list. One whom we shut out can only take back what it has said.
+    /// Takes a member's list, which replaces what its organisation's people have left behind. One whom we shut out
+    /// can only take back what it has said.
     pub fn take(
         &mut self,
         view: &View,
-        (teller, voice): Holder,
-        me: DeviceId,
-        mut list: TipList,
+        (teller, me): (DeviceId, DeviceId),
+        (organisation, mut list): (OrgId, TipList),
         is_believed: bool,
     ) {
-        let source = (voice, Pair::of(view, [teller, me]));
-        let (from, held) = self.0.entry(teller).or_insert((source, TipList::default()));
-        if from.0 != voice || held.number <= list.number {
+        self.follow(view);
+        let (_, held) =
+            self.lists.entry(teller).or_insert((Pair::of(view, [teller, me]), TipList::default()));
+        if held.number <= list.number {
             list.tips.retain(|it| it.device != teller && (is_believed || held.tips.contains(it)));
-            list.tips.truncate(2 * crate::MAX_MEMBERS);
-            (*from, *held) = (source, list);
+            list.tips.truncate(MAX_TIPS);
+            *held = list;
+            self.kept.retain(|it| !is_believed || it.organisation != organisation);
         }
-        let is_listed = |it: &DeviceId| view.seat(it).is_some() || view.absentee(it).is_some();
-        self.0.retain(|teller, (_, list)| {
-            is_listed(teller) || list.tips.iter().any(|it| is_listed(&it.device))
-        });
     }
 
-    /// The tip that keeps `device` out of `view`. One who is out gets no other seat while its teller is there to say otherwise.
+    /// Keeps `tips` that nobody is there to correct: from our disk, a relative or a teller who has gone.
+    pub fn keep(&mut self, tips: impl IntoIterator<Item = Tip>) {
+        for tip in tips {
+            if !self.kept.contains(&tip) {
+                self.kept.push(tip);
+                self.asked.clear();
+            }
+        }
+        self.kept.drain(..self.kept.len().saturating_sub(MAX_TIPS));
+    }
+
+    fn follow(&mut self, view: &View) {
+        let ended = Vec::from_iter(self.lists.extract_if(.., |_, (pair, _)| !pair.lasts(view)));
+        self.keep(ended.into_iter().flat_map(|(_, (_, list))| list.tips));
+    }
+
+    /// Those of the `members` who are now to be asked whether the kept tips still hold. Each is asked once for a seat.
+    pub fn poll(
+        &mut self,
+        view: &View,
+        me: DeviceId,
+        members: impl Iterator<Item = Holder>,
+    ) -> Vec<Incarnation> {
+        self.follow(view);
+        self.kept.retain(|it| self.lists.values().all(|(_, list)| !list.tips.contains(it)));
+        if self.kept.is_empty() {
+            return Vec::new();
+        }
+        self.asked.retain(|it| it.lasts(view));
+        members.filter(|it| self.asked.insert(Pair::of(view, [it.0, me]))).map(|it| it.1).collect()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Tip> {
+        self.lists.values().flat_map(|(_, list)| &list.tips).chain(&self.kept)
+    }
+
+    /// The tip that keeps `device` out of `view`.
     pub fn about(&self, view: &View, device: &DeviceId) -> Option<&Tip> {
-        self.0.iter().find_map(|(_, ((_, pair), list))| {
-            let tip = list.tips.iter().find(|it| it.device == *device)?;
-            let is_that_seat = match view.seat(device) {
-                Some(seat) => Some(seat.since) == tip.since,
-                None => view.dropped(device) || tip.out.is_some(),
-            };
-            (is_that_seat || tip.out.is_some() && pair.lasts(view)).then_some(tip)
-        })
+        let binds = |tip: &&Tip| {
+            view.seat(device).is_none() || tip.binds(view.lines.assignment_of(device.into()))
+        };
+        self.all().filter(|it| it.device == *device).find(binds)
     }
 
     /// What each teller calls `device`. They may know of different causes.
     pub fn aliases(&self, device: DeviceId) -> impl Iterator<Item = DeviceId> {
-        let tips = self.0.values().flat_map(|(_, list)| &list.tips);
-        tips.filter(move |it| it.device == device).map(|it| it.alias)
+        self.all().filter(move |it| it.device == device).map(|it| it.alias)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.values().all(|(_, list)| list.tips.is_empty())
+        self.all().next().is_none()
     }
 
     /// Whether `device` is to be refused a seat. Only card holders can judge a `pass` that it has not had before.
-    pub fn refuse(&self, view: &View, device: &DeviceId, pass: Option<&Pass>) -> bool {
-        let is_new =
-            |it: &Pass| Line::of_pass(it.given_by()).links() != view.lines.of(device.into());
-        let tellers = self.0.iter().filter(|(_, ((_, pair), _))| pair.lasts(view));
-        let mut tips = tellers.flat_map(|(_, (_, list))| &list.tips);
-        tips.any(|it| it.device == *device && (it.out.is_some() || !pass.is_some_and(is_new)))
+    pub fn refuse(&self, device: &DeviceId, pass: Option<&Pass>) -> bool {
+        let shown = pass.map(|it| it.given_by().map(|(deputy, period)| ((&deputy).into(), period)));
+        self.all().any(|it| it.device == *device && shown.is_none_or(|shown| it.binds(shown)))
+    }
+}
+
+impl Tip {
+    /// Whether it holds for a seat by this `assignment`.
+    fn binds(&self, assignment: Option<Assignment>) -> bool {
+        self.out.is_some() || assignment == self.assignment
     }
 }

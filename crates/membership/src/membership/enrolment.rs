@@ -16,7 +16,7 @@ use muster_base::{DeviceId, Incarnation, Retry, Time, wire};
 use muster_book::DevicePrint;
 use muster_keys::Holder;
 use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
-use muster_org::{Card, Credential, Issuer, Notice, NoticeList, Notices, Out, Pass, Plan};
+use muster_org::{Card, Credential, Issuer, Notice, NoticeList, Notices, OrgId, Out, Pass, Plan};
 
 use self::draws::VainDraws;
 use self::sharing::Sharing;
@@ -115,8 +115,9 @@ impl Membership {
 
     /// Tells the guests whom the plan keeps out. In a large call the first few card holders do.
     fn give_tips(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        let Some(setting) = self.plan_setting() else { return };
-        let tips = self.enrolment.exclusions.tips_for(setting, view);
+        let Some((setting, card)) = self.plan_setting().zip(self.who.card.as_ref()) else { return };
+        let organisation = card.organisation();
+        let tips = self.enrolment.exclusions.tips_for(setting, organisation, view);
         if tips.is_empty() && self.enrolment.exclusions.telling.list.number == 0 {
             return;
         }
@@ -133,18 +134,52 @@ impl Membership {
         let is_ours = seniors.filter(tells).nth(FEW / 2).is_none();
         for guest in self.enrolment.exclusions.telling.poll(now, tips, guests, is_ours) {
             let list = self.enrolment.exclusions.telling.list.clone();
-            self.send(now, net, guest, Message::Papers(Papers::Tips(list)));
+            self.send(now, net, guest, Message::Papers(Papers::Tips(organisation, list)));
         }
     }
 
-    fn handle_tips(&mut self, now: Time, net: &mut dyn Net, teller: Holder, list: TipList) {
+    fn handle_tips(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        teller: Holder,
+        list: (OrgId, TipList),
+    ) {
         let Some(view) = self.view().filter(|it| it.seat_of(teller).is_some()).cloned() else {
             return;
         };
-        let (number, is_believed) = (list.number, !self.shuts_out(&teller.0));
-        self.enrolment.exclusions.tips.take(&view, teller, self.me.0, list, is_believed);
+        let (number, is_believed) = (list.1.number, !self.shuts_out(&teller.0));
+        self.enrolment.exclusions.tips.take(&view, (teller.0, self.me.0), list, is_believed);
+        self.save_tips();
         self.stirred = true;
         self.send(now, net, teller.1, Message::Papers(Papers::Tipped(number)));
+    }
+
+    /// Asks the members whether tips still hold whose teller has gone.
+    fn ask_for_tips(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        if self.enrolment.exclusions.tips.is_empty() || view.seat_of(self.me).is_none() {
+            return;
+        }
+        let others = self.presence.seats().iter().filter(|it| it.device != self.me.0);
+        let others = others.filter(|it| it.in_touch && it.status.view == view.number);
+        let members = others.map(|it| (it.device, it.voice));
+        for member in self.enrolment.exclusions.tips.poll(view, self.me.0, members) {
+            self.send(now, net, member, Message::Papers(Papers::AnyTips));
+        }
+    }
+
+    /// Takes over the `tips` of our disk or of a relative.
+    pub(super) fn keep_tips(&mut self, tips: Vec<Tip>) {
+        self.enrolment.exclusions.tips.keep(tips);
+        self.save_tips();
+    }
+
+    fn save_tips(&mut self) {
+        let tips = Vec::from_iter(self.enrolment.exclusions.tips.all().cloned());
+        if self.notes.tips != tips {
+            self.notes.tips.clone_from(&tips);
+            self.save(RecordItem::Tips(tips), None);
+        }
     }
 
     /// The same for a host, of whom a line has only the start of the id.
@@ -188,10 +223,8 @@ impl Membership {
     /// Whether it would still do so, if `device` were given a seat for this `pass`.
     pub(super) fn plan_refuses(&self, device: &DeviceId, pass: Option<&Pass>) -> bool {
         self.plan_setting().is_some_and(|it| self.enrolment.exclusions.refuses(it, device, pass))
-            || self
-                .tip_about(device)
-                .and(self.view())
-                .is_some_and(|view| self.enrolment.exclusions.tips.refuse(view, device, pass))
+            || self.tip_about(device).is_some()
+                && self.enrolment.exclusions.tips.refuse(device, pass)
     }
 
     /// Whether the plan leaves this device no place here, so that it is to hang up.
@@ -294,6 +327,7 @@ impl Membership {
     /// Does what a card calls for. Nothing here is urgent, so it looks only now and then.
     pub(super) fn tend_papers(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         self.tend_warnings(now, net, view);
+        self.ask_for_tips(now, net, view);
         if self.who.card.is_some() && view.seat(&self.me.0).is_some() {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
@@ -426,7 +460,14 @@ impl Membership {
                 return self.handle_warnings(now, net, (device, from), notices);
             }
             Papers::Warned(subjects) => return self.handle_warned(from, &subjects),
-            Papers::Tips(list) => return self.handle_tips(now, net, (device, from), list),
+            Papers::Tips(of, list) => {
+                return self.handle_tips(now, net, (device, from), (of, list));
+            }
+            Papers::AnyTips => {
+                let pair = self.view().map(|view| Pair::of(view, [self.me.0, device]));
+                let telling = &mut self.enrolment.exclusions.telling;
+                return pair.into_iter().for_each(|it| telling.handle_question(from, it));
+            }
             Papers::Tipped(number) => {
                 return self.enrolment.exclusions.telling.handle_receipt(from, number);
             }
@@ -473,7 +514,8 @@ impl Membership {
             | Papers::Warned(_)
             | Papers::Share(_)
             | Papers::Shared(..)
-            | Papers::Tips(_)
+            | Papers::Tips(..)
+            | Papers::AnyTips
             | Papers::Tipped(_)
             | Papers::NoCard => {}
         }
