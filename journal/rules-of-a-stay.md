@@ -14,7 +14,7 @@ The first four are the reader's, in `membership/src/own_book/stays.rs`. The last
 | --- | --- |
 | The device says which stay it is in. If its seat names another it [has that mended](a-stay-changes-in-place.md), and meanwhile declines what is for that other | [Two stays](bugs/device-held-two-stays.md) |
 | No stay goes on after a hang-up, recorded or taken back | A seat that was kept, and a regroup from a branch that was hung up |
-| A disk asks only for the stay that its branch lists. A regroup still takes its word | [An old disk](bugs/leaver-on-an-old-disk-read-a-text.md), which stays open |
+| A disk asks only for the stay that its branch lists. A relative takes its word, so there it vouches only for the time since it came back | [An old disk](bugs/leaver-on-an-old-disk-read-a-text.md) |
 | Nothing else ends one | A call that was opened beside an open request |
 | Stays have no order. Only a hang-up, the text's own branch or the reader, present in another for 4 s, shows that one is over | [A relative's older list](bugs/reader-struck-for-an-unsaved-seat.md) |
 | Only a reader who was present at the writing keeps its claim through a hang-up | [A frozen view](bugs/leaver-read-a-text-from-a-frozen-call.md) |
@@ -37,7 +37,7 @@ Only the first was built.
 
 ## The model
 
-`muster_model::stays` runs the shipped `OwnStay` through every order of hang-ups, records, drops, moves between two branches, and restarts on intact and old disks. The author looks at a list at any time, and writes at any later one. It excuses an old disk that moves before its own branch has seated it. With one fault of two kinds and two of the third it finds no breach, and five weakened rules each break it.
+`muster_model::stays` runs the shipped `OwnStay` through every order of hang-ups, records, drops, moves between two branches, and restarts on intact and old disks. The author looks at a list at any time, and writes at any later one. It excuses a leak only if the disk's own branch had not recorded the hang-up. With one fault of two kinds and two of the third it finds no breach, and six weakened rules each break it.
 
 It leaves out presence and the author's two rules, which only the simulator's tests cover.
 

@@ -1,6 +1,6 @@
 # A leaver on an old disk read a later text
 
-Area: messages. Status: open.
+Area: messages. Status: fixed.
 
 **Found by** a tester (a model). It was a known issue of 0.8.0.
 
@@ -8,8 +8,23 @@ Area: messages. Status: open.
 
 **Cause.** The disk vouched for a stay that had ended, and nobody in the regroup knew better.
 
-**A fix was built, and [taken back](../disk-proves-no-stay.patch).** A stay that only the disk spoke for was not carried to a relative, unless half of its branch had been heard with no later view. It passed the tester's script. But an intact disk looks the same, so a restarted device that tried a relative had a new stay there and the old one at home. Members who had never hung up then lost texts: see [the rates](../pinned-seeds.md).
+**The first fix was [taken back](../disk-proves-no-stay.patch).** It gave a new stay to whoever moved on its disk's word. But an intact disk looks the same, so a restarted device that tried a relative had a new stay there and the old one at home. Members who had never hung up then lost texts: see [the rates](../pinned-seeds.md).
 
-**Test.** `a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up` is expected to fail.
+**Fix.** The device keeps its one stay, and remembers that it could not prove it.
 
-**What to try.** Keep the stay, and have the reader decline until it is proved. That needs no second stay, but the proof must be saved, and must follow the device through its moves.
+- A stay from the disk is proved once its own branch seats it again, a recovery of that lists it, or half of that branch are heard first-hand with no later view.
+- If it moves before that, it is *unproved*. That is saved, and goes along with every later move, until a hang-up or a proof from the branch that it has left.
+- An unproved reader declines a text, and its sender is told, unless it was present at the writing, or the text was written under a view that has seated it since the restart. It keeps the first such view of its last four branches. No clock is asked.
+
+| Option | Why not |
+| --- | --- |
+| Decline whatever is older than the restart | A text's age is its giver's word, and a delay on the way makes it seem younger |
+| Decline for as long as the stay lasts | One blackout and a regroup would cost every text from a dead spot for the rest of the shift |
+| Only a new seat proves a stay | Built first. Four of five in touch could then prove nothing, and `a_restart_and_a_regroup_cost_no_text` failed |
+| A recovery proves only its signers' stays | Built next. Of 301 fresh seeds with texts, six lost one that the parent delivered, and three of those were dropped members who followed a recovery |
+
+**Tests.** `a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up`, `so_it_does_if_the_leaver_restarts_in_its_regroup_before_the_text_comes`, and as a guard `whoever_has_moved_on_its_disk_s_word_gets_the_texts_of_later_dead_spots`. The model of stays has lost its excuse for this case, and breaks without the rule.
+
+**Cost.** A member with an intact disk, who restarts among a minority and regroups, cannot be told from that leaver. Texts that were written while it was off now wait for *Send again*. An unproved stay adds up to 90 bytes to each save of the notes.
+
+**What no design can do.** A hang-up that the disk's own branch never recorded leaves no trace there.

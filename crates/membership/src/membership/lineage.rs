@@ -131,7 +131,8 @@ impl Membership {
 
     /// See [`OwnStay::take_proof`].
     pub fn take_proof(&mut self, own: &Self) {
-        if self.notes.stay.take_proof(&own.notes.stay) {
+        let is_its_recovery = self.closes(own);
+        if self.notes.stay.take_proof(&own.notes.stay, is_its_recovery) {
             self.save_notes();
         }
     }

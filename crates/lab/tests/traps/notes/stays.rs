@@ -163,3 +163,12 @@ fn whoever_has_moved_on_its_disk_s_word_gets_the_texts_of_later_dead_spots() {
     call.restart("2", "intact").advance(3_000).split(&["0-2", "3-6"]);
     call.within(9_000, |call| texts(call, 2).len() == 1);
 }
+
+#[test]
+fn a_dropped_member_who_restarts_and_follows_a_recovery_gets_its_text() {
+    let mut call = Incident::with_members(4);
+    call.split(&["0-2", "3"]).advance(1_500).make("0", "text").becomes_call_of("0-2", 5_000);
+    call.advance(1_000).restart("0-3", "intact").advance(3_000).becomes_call_of("0-2", 5_000);
+    call.heal().within(20_000, |call| texts(call, 3).len() == 1);
+    call.finish();
+}
