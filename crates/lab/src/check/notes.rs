@@ -31,6 +31,7 @@ struct Post<'a> {
 /// An alert or a text, as its author's person wrote it.
 struct Written {
     author: CastIndex,
+    branch_id: BranchId,
     at: Micros,
     /// Its place among its author's.
     place: usize,
@@ -80,6 +81,7 @@ impl<'a> Post<'a> {
                         let sure = readers.iter().copied().filter(is_sure).collect();
                         let written = Written {
                             author,
+                            branch_id,
                             at: it.at,
                             place,
                             wording,
@@ -175,6 +177,8 @@ impl<'a> Post<'a> {
             let restarts = part.restarts.iter().filter(|(at, disk)| {
                 *at >= given && (!disk.is_whole() || part.full().touches(0..*at))
             });
+            let is_keyless = known.seats.get(&who).is_none_or(|it| it.life != memo.life);
+            let moves = self.unproved_moves(reader).filter(|at| *at >= given || is_keyless);
             let asks =
                 part.deeds.iter().filter(|it| matches!(it.1, Deed::Leave(..))).map(|it| it.0);
             let saved = notes.iter().find(|it| {
@@ -197,10 +201,31 @@ impl<'a> Post<'a> {
             };
             let leaves = leaves.map(|it| if is_mended(it) { given } else { it.at });
             let asks = asks.clone().filter(|at| *at >= given);
-            let ends = restarts.map(|it| it.0).chain(asks).chain(leaves);
+            let ends = restarts.map(|it| it.0).chain(asks).chain(leaves).chain(moves);
             Some((reader, ends.min()?))
         };
         known.seats.iter().filter_map(ends).collect()
+    }
+
+    /// The restarts after which the peer's first seat was in neither the branch of its disk, nor a recovery of that.
+    /// Nobody can tell those from a leaver's on an old disk.
+    fn unproved_moves(&self, who: CastIndex) -> impl Iterator<Item = Micros> {
+        let (chain, witness) = (self.case.chain, &self.case.cast[who]);
+        let recovered = move |branch_id: &BranchId| {
+            let first = chain.get(*branch_id, 1).filter(|_| chain.follows_recovery(*branch_id))?;
+            Some(first.view.charter.ancestors.first()?.0)
+        };
+        (1..).zip(&witness.part.restarts).filter_map(move |(life, (at, _))| {
+            let seats =
+                |it: &&Commit| it.seats.get(&who).is_some_and(|it| it.life == life && it.claimed);
+            let first = chain.commits.iter().find(seats)?;
+            let homes = Vec::from_iter(std::iter::successors(Some(first.branch_id), recovered));
+            let mut restored = witness
+                .notes
+                .iter()
+                .filter(|it| it.life == life && matches!(it.note, Note::Restored(_)));
+            restored.any(|it| !homes.contains(&it.branch_id)).then_some(*at)
+        })
     }
 
     /// Whether the peer's person had hung up by `time`, and not asked again. Unless that `is_recorded` in the

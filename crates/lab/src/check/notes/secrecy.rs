@@ -2,12 +2,12 @@
 
 use muster_node::DeviceId;
 
-use super::Post;
+use super::{Post, Written};
 use crate::check::findings::Findings;
 use crate::check::revoked::known_outcasts;
 use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
 use crate::record::DiskState;
-use crate::record::entry::ViewId;
+use crate::record::entry::{Note, ViewId};
 use crate::record::memo::Memo;
 use crate::report::Promise;
 
@@ -80,13 +80,25 @@ fn misdelivery(post: &Post, who: CastIndex, it: &Memoed, reader: &DeviceId) -> O
 
 fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
     let text = post.written.get(&it.id).filter(|it| it.wording.is_text && it.author != reader);
-    // An old or full disk may have lost the hang-up, which is a known issue.
+    // An old or full disk may have lost the hang-up.
     let may_forget = |who: CastIndex| {
         let part = post.case.cast[who].part;
         part.full().touches(0..it.at + 1)
             || part.restarts.iter().any(|(at, disk)| *at <= it.at && *disk == DiskState::Old)
     };
-    let text = text.filter(|_| !may_forget(reader));
+    // But the text's branch still knows of one that it has recorded, and a disk from there must ask it.
+    let is_on_record = |text: &Written| {
+        let (cast, mut others) =
+            (post.case.cast, (0..post.case.cast.len()).filter(|it| *it != reader));
+        let mut restored = cast[reader]
+            .notes_until(it.at)
+            .iter()
+            .filter(|it| matches!(it.note, Note::Restored(_)));
+        text.left.contains(&reader)
+            && restored.all(|it| it.branch_id == text.branch_id)
+            && !others.any(|who| post.has_forgotten(who, it.at))
+    };
+    let text = text.filter(|text| !may_forget(reader) || is_on_record(text));
     text.is_some_and(|text| text.gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
 }
 
