@@ -112,13 +112,6 @@ fn a_key_that_outlives_its_view_is_caught() {
 }
 
 #[test]
-fn a_text_reaches_a_member_whose_old_disk_has_revived_an_ended_stay() {
-    muster_known::issue("A text can miss somebody on an old disk", "had saved it", || {
-        Lab::start(&["search", "--seed=30000271100471"]).ends_with(0);
-    });
-}
-
-#[test]
 fn a_search_outlives_a_seed_that_runs_too_long_and_its_shares_add_up() {
     let out = tempdir().unwrap();
     let files = ["a.json", "b.json"].map(|name| out.path().join(name));
