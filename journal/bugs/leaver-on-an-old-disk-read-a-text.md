@@ -22,9 +22,12 @@ Area: messages. Status: fixed.
 | Decline for as long as the stay lasts | One blackout and a regroup would cost every text from a dead spot for the rest of the shift |
 | Only a new seat proves a stay | Built first. Four of five in touch could then prove nothing, and `a_restart_and_a_regroup_cost_no_text` failed |
 | A recovery proves only its signers' stays | Built next. Of 301 fresh seeds with texts, six lost one that the parent delivered, and three of those were dropped members who followed a recovery |
+| Take that proof on arrival in the recovery | Built too, and its test failed: most likely the text comes with the key, before the arrival. It is now taken as the trail is checked |
 
 **Tests.** `a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up`, `so_it_does_if_the_leaver_restarts_in_its_regroup_before_the_text_comes`, and as a guard `whoever_has_moved_on_its_disk_s_word_gets_the_texts_of_later_dead_spots`. The model of stays has lost its excuse for this case, and breaks without the rule.
 
 **Cost.** A member with an intact disk, who restarts among a minority and regroups, cannot be told from that leaver. Texts that were written while it was off now wait for *Send again*. An unproved stay adds up to 90 bytes to each save of the notes.
+
+**The checker** demanded a text for every reader with an intact disk. It now lets the author name one whose first seat after a restart was in another branch, and no longer excuses this leak.
 
 **What no design can do.** A hang-up that the disk's own branch never recorded leaves no trace there.

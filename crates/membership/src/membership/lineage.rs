@@ -131,8 +131,7 @@ impl Membership {
 
     /// See [`OwnStay::take_proof`].
     pub fn take_proof(&mut self, own: &Self) {
-        let is_its_recovery = self.closes(own);
-        if self.notes.stay.take_proof(&own.notes.stay, is_its_recovery) {
+        if self.notes.stay.take_proof(&own.notes.stay) {
             self.save_notes();
         }
     }

@@ -33,9 +33,6 @@ pub struct OwnStay {
     /// Only our disk speaks for it, until the branch that saved it seats us again or confirms it.
     #[serde(skip)]
     is_recalled: bool,
-    /// This branch has listed it as dropped since we brought it here.
-    #[serde(skip)]
-    was_missed: bool,
     /// Set if it has moved before that, so that nobody can tell whether it had ended. It is saved as an item of its own.
     #[serde(skip)]
     pub(crate) unproved: Option<Returns>,
@@ -78,13 +75,8 @@ impl OwnStay {
     /// What a relative gets, from a branch in which we are in this `life`, and perhaps `have_hung_up`.
     pub fn carried(&self, life: Incarnation, have_hung_up: bool) -> Self {
         let unproved = if self.is_recalled { Some(Returns::default()) } else { self.unproved };
-        let mut carried = Self {
-            wanted: Some(self.current()),
-            is_recalled: false,
-            was_missed: false,
-            unproved,
-            ..*self
-        };
+        let mut carried =
+            Self { wanted: Some(self.current()), is_recalled: false, unproved, ..*self };
         have_hung_up.then(|| carried.renew(life));
         carried
     }
@@ -101,6 +93,11 @@ impl OwnStay {
         self.is_recalled = self.is_recalled && 2 * level.count() < seats;
     }
 
+    /// The same once a recovery of its branch has us `listed` in it. That has every hang-up that was recorded.
+    pub fn confirm_by_recovery(&mut self, listed: Option<StayId>) {
+        self.is_recalled &= listed != Some(self.current());
+    }
+
     /// Whether the person is sure to have been in this stay when a text was `written`, if a view listed it then.
     pub fn vouches_for(&self, written: Option<Place>) -> bool {
         let is_since = |(branch_id, since): &Place| {
@@ -110,10 +107,8 @@ impl OwnStay {
     }
 
     /// Takes over what the branch that we leave has proved, since we brought its stay here. True if that is news.
-    /// If this one `is_its_recovery`, its list has every hang-up that was recorded there.
-    pub fn take_proof(&mut self, earlier: &Self, is_its_recovery: bool) -> bool {
-        let is_proved = earlier.unproved.is_none()
-            && (!earlier.is_recalled || is_its_recovery && self.was_missed);
+    pub fn take_proof(&mut self, earlier: &Self) -> bool {
+        let is_proved = !earlier.is_recalled && earlier.unproved.is_none();
         is_proved && earlier.current() == self.current() && self.unproved.take().is_some()
     }
 
@@ -122,8 +117,6 @@ impl OwnStay {
         let left = view.absentee(&me.0).filter(|it| it.is_person && view.stay_of(&me.0).is_none());
         let seated = view.seat_of(me).map(|seat| seat.stay);
         let place = (view.branch_id(), view.number);
-        self.was_missed |= self.unproved.is_some()
-            && view.absentee(&me.0).is_some_and(|it| it.dropped && it.stay == self.current());
         self.follow((me.1, place), view.stay_of(&me.0), left.map(|it| it.stay), seated)
     }
 

@@ -178,10 +178,12 @@ fn a_dropped_member_who_restarts_and_follows_a_recovery_gets_its_text() {
 fn a_text_reaches_a_member_whose_old_disk_has_revived_an_ended_stay() {
     let mut call = Incident::with_members(7);
     call.make("4", "snapshot").split(&["0-5", "6"]).advance(4_000).make("4", "leave");
-    call.advance(2_000).split(&["0,4,6", "1-3,5"]).make("4", "join").advance(100);
+    call.advance(2_000).split(&["0-3,5", "4,6"]).make("4", "join").advance(100);
     call.restart("4", "old").advance(5_000).make("6", "regroup").advance(1_000);
-    call.make("0,4", "regroup").becomes_call_of("0,4,6", 9_000).advance(500);
-    call.make("4", "kill").advance(1_200).make("0", "text").restart("4", "intact").advance(12_000);
+    call.make("4", "regroup").becomes_call_of("4,6", 9_000).advance(9_000);
+    call.split(&["0,4,6", "1-3,5"]).advance(5_000).make("0", "regroup");
+    call.becomes_call_of("0,4,6", 9_000).advance(500);
+    call.make("4", "kill").advance(1_500).make("0", "text").restart("4", "intact").advance(12_000);
     muster_known::issue("A text can miss somebody on an old disk", "it is struck", || {
         assert!(texts(&mut call, 4).len() == 1, "it is struck");
     });
