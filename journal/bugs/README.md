@@ -162,7 +162,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
-| [Guests who are left alone let the excluded back in](guests-alone-let-the-excluded-in.md) | open |
+| [A lapsed walk-in hears for a moment](lapsed-walk-in-hears-a-moment.md) | open |
 | [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
 | [Half of a call fetched the rest past their own bar](half-fetched-the-rest-past-a-bar.md) | partly fixed |
 | [`call --ask` printed a ticket that let anybody in](ask-dropped-after-a-crash.md) | fixed |
@@ -193,6 +193,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A good ticket was refused while its issuer stalled](good-ticket-called-unproven.md) | fixed |
 | [A guest shut out another guest, by bars whose dates it had lost](guest-judged-by-undated-bars.md) | fixed |
 | [A guest kept a tip that had been withdrawn](guest-keeps-a-withdrawn-tip.md) | fixed |
+| [Guests who were left alone let the excluded back in](guests-alone-let-the-excluded-in.md) | fixed |
 | [Guests knew only of the revoked devices that their call listed](guests-knew-only-of-listed-devices.md) | fixed |
 | [The expelled's guests heard, once their line was broken](guests-line-was-lost.md) | fixed |
 | [A guest's junk displaced what was under way](guests-rolls.md) | fixed |
@@ -378,7 +379,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [An order that all have acknowledged is never complete](count-stays-short.md) | open |
-| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | open |
 | [A seated member on an old or empty disk is struck from a text](revived-stay-is-struck.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [An order's count is complete with its sender alone, or never with a recorder](counts-after-the-last-tester.md) | partly fixed |
@@ -427,6 +427,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A late CAP Update ended its successor](late-update-ended-its-successor.md) | fixed |
 | [A CAP Update that came after its Cancel left its Alert standing](late-update-ended-nothing.md) | fixed |
 | [Somebody who had hung up was on every roll call as missing](leaver-listed-as-missing.md) | fixed |
+| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | fixed |
 | [A leaver read a text from a frozen call](leaver-read-a-text-from-a-frozen-call.md) | fixed |
 | [The death of an order's sender filled the Wi-Fi](lost-sender-started-a-storm.md) | fixed |
 | [A cancel on one channel took another channel's alert off the map](map-cancels-another-alert.md) | fixed |
