@@ -41,9 +41,10 @@ fn a_cap_is_still_found() {
     assert!(sent(&report, &["Signed"]) > 1_000, "{:?}", report.census);
 }
 
+/// A call of up to 31 lists its votes whoever leads.
 #[test]
 fn only_a_starved_leader_spends_bytes_on_quicker_votes() {
-    let text = "duration_s = 6\npeers = 24\ncall = [{ name = 'ops', members = '0-23' }]
+    let text = "duration_s = 6\npeers = 44\ncall = [{ name = 'ops', members = '0-43' }]
         network = { delay_ms = 25 }
         step = [{ at_s = 4, do = 'leave', who = 23 }, { at_s = 5, do = 'leave', who = 22 }]";
     let [idle, starved] = [0, 8].map(|late_wakes| {
@@ -57,7 +58,7 @@ fn only_a_starved_leader_spends_bytes_on_quicker_votes() {
 
 #[test]
 fn a_slow_leader_with_a_core_to_itself_does_too_and_a_quick_one_does_not() {
-    let text = "duration_s = 7\npeers = 24\ncall = [{ name = 'ops', members = '0-23' }]
+    let text = "duration_s = 7\npeers = 44\ncall = [{ name = 'ops', members = '0-43' }]
         network = { delay_ms = 25 }
         step = [{ at_s = 3, do = 'leave', who = 23 }, { at_s = 4, do = 'leave', who = 22 },
                 { at_s = 5, do = 'leave', who = 21 }, { at_s = 6, do = 'leave', who = 20 }]";
