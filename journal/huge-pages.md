@@ -1,8 +1,8 @@
 # The program's code in huge pages
 
-Area: speed. Status: decided.
+Area: speed. Status: not in the product.
 
-**Steady voice costs 14 to 19% less with the code in pages of 2 MB.** The price is about 33 MB of page cache that stays mapped, once for each host.
+**With its code in pages of 2 MB, steady voice costs 14 to 19% less on a crowded host, and a tenth less on a device with one peer. It is not in the product,** since that device would hold half as much memory again.
 
 ## The problem
 
@@ -23,13 +23,26 @@ A release build was copied, with its code moved to a place in the file that is a
 **One address for all is not kept.** Most likely the processes then train one branch predictor for each other. That says that about a fifth of a crowded host's time is an artefact of the lab,
 and it does nothing for a device with one peer. The product keeps its random addresses, and so does the lab.
 
-## How it is done
+## How the patch does it
 
 `build.rs` links with `max-page-size=2097152`, and a peer calls `madvise(MADV_COLLAPSE)` on its code, once, on a thread that then ends. The first process after a copy or a boot took 90 to 140 ms for that, and later ones 0.3 to 4.
 The pages are the file's, so all processes share them. It takes a kernel and a file system that can hold a file in huge pages, as ext4 did here under Linux 7.3. Elsewhere the call fails, and nothing else changes.
 
-## What it costs
+## A device with one peer
 
-- **Memory.** All the code is resident: a process's `Rss` was 36 MB with nothing else done, and 43 MB for a lab peer. Its private memory is as before, and among 60 peers its share is half a megabyte. The kernel can still take the pages back.
-- **Nine bits of the code's random address,** of 28 or more. So 32-bit builds are left as they were.
-- No gain was measured on a device with one peer, or on ARM.
+Four release builds talked in one call of five, each from a file and on a core of its own, for 12 s. The cores were swapped between three rounds.
+
+| | % of a core | Proportional memory, MB |
+| --- | --- | --- |
+| As linked | 1.82, 2.23, 1.88, 1.92, 1.97, 1.88 | 25 |
+| In huge pages | 1.63, 1.68, 1.72, 1.70, 1.70, 1.66 | 39 to 40 |
+
+So it gains about a tenth, which is a fifth of a percent of a core. ARM was not tried.
+
+## Why it is not kept
+
+- **Memory.** All the code is resident, 14 MB more. It is the file's, so the kernel can take it back, and among 60 peers it is half a megabyte each.
+- **That cannot be bounded simply.** The two hottest pages of 2 MB have half of the peer thread's samples in the program, and it takes eight to reach 94%. To gather the hot code takes [a linker script](wakes.md#cold-memory).
+- **Nine bits of the code's random address,** of 28 or more.
+
+A tablet would pay those for little. For a host with many peers, apply [the patch](huge-pages.patch).

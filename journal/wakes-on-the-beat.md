@@ -34,7 +34,7 @@ Whoever passes bundles on still reads each at once. A frame that waits for the b
 
 Builds without link-time optimisation, on a machine whose other cores were full. Each pair ran at the same time. The new builds also [rest](resting.md).
 
-| µs a frame | Before | On the beat, and resting | And in [huge pages](huge-pages.md), with the lab's change |
+| µs a frame | Before | On the beat, and resting | With the lab's change, and [huge pages](huge-pages.md), which were not kept |
 | --- | --- | --- | --- |
 | Steady talk, all on the same six cores | 110 | 86 | 73 |
 | `fleet_heal`, seed 2, four cores each | 192 | 159, under `perf` | |
@@ -45,7 +45,31 @@ Builds without link-time optimisation, on a machine whose other cores were full.
 A lab peer holds each datagram until its delay is over. It watched its socket whenever it held none, which took a wake and four calls of `epoll_ctl` each time. It now looks on a timer while datagrams are frequent, and watches while they are rare.
 No datagram comes at another time. That is no gain of the product's.
 
+## What a starved peer does first
+
+A log of each wake's phases, in the 33/27 heal on six cores. These are the means of the 47 wakes of one run in which a frame was spoken over 80 ms late, and so lost. A second run had 9 such, and the same shape.
+
+| Before the frame was spoken | ms on the clock | ms of processor time |
+| --- | --- | --- |
+| The rest of the wake before | 62 | |
+| Waiting for a core, after the sleep | 1.5 | |
+| Reading 145 datagrams | 5 | 1.0 |
+| Tasks: a finished write, and the vote's work after it | 44 | 3.5 |
+
+**The wrong guess was that voice waits behind the reading of control.** That is short, and must come first, or the links would judge a silence by what lies unread.
+A process that has slept gets its core at once. It waits only once it has used its share, in the middle of a wake. So the application's timer now runs before the tasks.
+
+| Four pairs of runs, in turn | Tasks first | Timer first |
+| --- | --- | --- |
+| Timers that ran over 80 ms late | 7, 5, 16, 144 | 4, 14, 3, 3 |
+| Over 20 ms late | 140, 74, 125, 605 | 161, 144, 157, 116 |
+| Longest gap, ms | 80, 120, 100, 460 | 80, 120, 100, 160 |
+
+One bad run makes most of that difference, so **no gain is proven.** A real microphone's frames are tasks themselves, and keep their place in that queue.
+
 ## What failed
+
+**A timer slack of 500 µs,** so that one interrupt serves several peers, took 2 and 6% off two runs' processor time. It does nothing for a device with one peer, and is not kept.
 
 **A shorter slice from the scheduler.** Since Linux 6.12 any thread may ask for one. With 500 µs for the peer and 100 for its disk, in place of 2,800, in turn:
 

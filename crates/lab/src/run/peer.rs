@@ -64,7 +64,6 @@ pub enum PeerInput {
 pub fn main() -> Result<()> {
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     prctl::set_name(c"muster")?;
-    muster_node::gather_code();
     let mut lab = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let setup: Setup = read_one(&mut lab).context("only `muster lab run` can start a lab peer")?;
     ensure!(std::os::unix::process::parent_id() == setup.parent, "the lab has gone");

@@ -26,34 +26,6 @@ pub fn keep_program_name() {
     }
 }
 
-/// Asks Linux to map the program's code in huge pages, which all its processes then share. A wake runs
-/// through some 300 small ones, whose addresses the processor has forgotten since the last. It takes a
-/// program that is linked with `-z max-page-size=2097152`. See journal/huge-pages.md.
-pub fn gather_code() {
-    // The first process to ask has the code copied, which takes a tenth of a second.
-    #[cfg(target_os = "linux")]
-    let _ = std::thread::Builder::new().name("muster-pages".into()).spawn(|| {
-        /// Since Linux 6.1. The `libc` crate has it only for the GNU library.
-        const MADV_COLLAPSE: i32 = 25;
-        let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-        let Some(code) = mapping_of(&maps, gather_code as fn() as usize) else { return };
-        #[allow(unsafe_code)]
-        // SAFETY: this advice changes where pages lie, and neither their addresses nor what they hold.
-        unsafe {
-            nix::libc::madvise(code.start as _, code.len(), MADV_COLLAPSE);
-        }
-    });
-}
-
-#[cfg(target_os = "linux")]
-fn mapping_of(maps: &str, address: usize) -> Option<std::ops::Range<usize>> {
-    let range = |line: &str| {
-        let (start, end) = line.split(' ').next()?.split_once('-')?;
-        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
-    };
-    maps.lines().filter_map(range).find(|it| it.contains(&address))
-}
-
 /// Has large buffers go back to the system once they are freed. The GNU library otherwise keeps as much as
 /// the largest has ever needed, for each thread, and a member's memory doubles under churn.
 pub fn give_back_memory() {
