@@ -404,6 +404,18 @@ fn a_revocation_and_a_closing_are_not_refused_while_a_walk_in_is_awaited() {
 }
 
 #[test]
+fn somebody_whom_two_deputies_have_moved_while_apart_is_on_a_channel() {
+    let mut site = site(4, 0, &[]);
+    site.assign(0, "2,3", &[DIV, "DIV D"], &[MED]).advance(SOON).split(&["0", "1", "2,3"]);
+    site.assign(0, "3", &[DIV], &["DIV D"]).assign(1, "3", &["DIV D"], &[DIV]);
+    site.advance(SOON).heal().advance(6 * SOON);
+    let is_on_one = !site.peer(3).unwrap().card().unwrap().channels().is_empty();
+    muster_known::issue("Two deputies apart can leave somebody on no channel", "on none", || {
+        assert!(is_on_one, "it is on none");
+    });
+}
+
+#[test]
 fn a_walk_in_is_verified_and_rung_until_the_period_is_closed() {
     for_seeds(0..4, |seed| {
         let mut site = Incident::by_hand_with(4, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
