@@ -28,6 +28,6 @@ Area: messages. Status: fixed.
 
 **Cost.** A member with an intact disk, who restarts among a minority and regroups, cannot be told from that leaver. Texts that were written while it was off now wait for *Send again*. An unproved stay adds up to 90 bytes to each save of the notes.
 
-**The checker** demanded a text for every reader with an intact disk. It now lets the author name one whose first seat after a restart was in another branch, and no longer excuses this leak.
+**The checker** demanded a text for every reader with an intact disk. It now lets the author name one whose first seat after a restart was in another branch, and no longer excuses a reader who shows such a text. At first it blamed the sending too, and one of 417 fresh seeds with texts raised that alarm, with the text declined. None raised another of `secrecy` or `integrity`.
 
-**What no design can do.** A hang-up that the disk's own branch never recorded leaves no trace there.
+**What no design can do.** A hang-up that the disk's own branch never recorded leaves no trace there. And the text does reach the leaver's device, which throws it away: an altered program could keep it, as it could claim an intact disk.

@@ -20,7 +20,7 @@ pub fn check(post: &Post, findings: &mut Findings) {
                 Memo::Came(_) if !was_sent(post, who, it) => {
                     ("read", Some("which nobody had sent to it".into()))
                 }
-                Memo::Came(_) if was_gone(post, who, it) => {
+                Memo::Came(_) if was_gone(post, who, it, true) => {
                     ("read", Some("though it had hung up when that was written".into()))
                 }
                 _ => continue,
@@ -58,7 +58,9 @@ fn leak(
             "who had no seat when it was written"
         } else if limited.is_some_and(|written| {
             // An earlier view is one that its sender could not know to be out of date.
-            view.at > written.at && written.left.contains(&opener) && was_gone(post, opener, it)
+            view.at > written.at
+                && written.left.contains(&opener)
+                && was_gone(post, opener, it, false)
         }) {
             "who had hung up when it was written"
         } else {
@@ -78,7 +80,8 @@ fn misdelivery(post: &Post, who: CastIndex, it: &Memoed, reader: &DeviceId) -> O
     }
 }
 
-fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
+/// Only the reader knows that its stay is unproved. So a text may be sent to it, and more is demanded if it `reads`.
+fn was_gone(post: &Post, reader: CastIndex, it: &Memoed, reads: bool) -> bool {
     let text = post.written.get(&it.id).filter(|it| it.wording.is_text && it.author != reader);
     // An old or full disk may have lost the hang-up.
     let may_forget = |who: CastIndex| {
@@ -98,7 +101,7 @@ fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
             && restored.all(|it| it.branch_id == text.branch_id)
             && !others.any(|who| post.has_forgotten(who, it.at))
     };
-    let text = text.filter(|text| !may_forget(reader) || is_on_record(text));
+    let text = text.filter(|text| !may_forget(reader) || reads && is_on_record(text));
     text.is_some_and(|text| text.gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
 }
 
