@@ -163,6 +163,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [A lapsed walk-in hears for a moment](lapsed-walk-in-hears-a-moment.md) | open |
+| [Two deputies apart leave somebody on no channel](two-deputies-leave-somebody-on-no-channel.md) | open |
 | [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
 | [Half of a call fetched the rest past their own bar](half-fetched-the-rest-past-a-bar.md) | partly fixed |
 | [`call --ask` printed a ticket that let anybody in](ask-dropped-after-a-crash.md) | fixed |
