@@ -97,7 +97,8 @@ So a leader of up to 31 now asks for Ed25519 whenever all have room. Simulated a
 | ms of priced cryptography in all | 584, now 257 | 1,586, now 648 |
 | Median ms to be on the air | 211, now 215 | 243, now 252 |
 
-It costs each member 230 to 930 bytes more for each view, on the wire and in the chain.
+It costs each member 230 to 940 bytes more for each view in the chain, and twice that on the wire, where a certificate is sent twice. In a call of 31 that was 60 datagrams either way, of 209 bytes and now of 1,153.
+Two tests of the starved leader had a call of 24, whose votes are now always listed. They have 44, and the same limits.
 
 With `bench/versus.py` on 300 fresh seeds of up to 36 peers, both changes together failed 8 runs against 6, on `time`, and none on safety. Of the two new ones, one is on a radio, where votes are not listed. In the other a talker sent no voice for 2 s after a pause, with every certificate on time.
 In real runs of the fleet's proxy BLS went from 3.0% of all samples to 1.9%, and Ed25519 from 1.1% to 1.4%. Those are one run each, under unequal load.
