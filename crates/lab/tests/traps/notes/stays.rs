@@ -149,7 +149,8 @@ fn a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up
 #[test]
 fn so_it_does_if_the_leaver_restarts_in_its_regroup_before_the_text_comes() {
     let mut call = written_before_an_old_disk();
-    call.make("4", "regroup").advance(1_000).restart("4", "intact").advance(8_000);
+    call.split(&["0", "4", "1-3"]).make("4", "regroup").advance(1_000).restart("4", "intact");
+    call.advance(3_000).split(&["0,4", "1-3"]).advance(5_000);
     call.make("0", "regroup").becomes_call_of("0,4", 9_000);
     is_only_offered(call, 4);
 }
