@@ -25,7 +25,7 @@ The rarest states are left out, and the second column also has the lab's own cha
 1. **A talker may await its player for its other calls.** Where the microphone's timer is the player's beat, that is no extra wake, so one packet is reason enough. Where it is not, the rule for a listener holds.
 2. **A listener to several waits from 30 packets a second,** and not from 60. The old bound left out the pulses and timers between the packets. A listener to one still does not wait: it would save a few wakes, and ask for each repair later.
 3. **While a call changes, only its vote and its links keep their timers.** Control wakes the peer at once, as ever. Voice is read as it comes only for 400 ms after a view that seats somebody, since hellos and keys are in that lane.
-   A device that lags waits for the beat even then.
+   A device that lags waits for the beat even then. A branch also keeps its timers while it has no majority, or is knocked at: its knocks are what finds a heal. That came after the figures here, and costs some wakes during a split.
 4. **Only a flood ends patience:** over 32 strays at once, or 400 a second. One had been enough, and those who were cut off send a few until they learn of their drop.
 
 Whoever passes bundles on still reads each at once. A frame that waits for the beat would not have been mixed before it. The lab counts that wait, so its median `frame_delay_ms` rose from 53 to 58.

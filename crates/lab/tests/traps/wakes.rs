@@ -61,6 +61,15 @@ fn voice_waits_through_a_leave_but_the_vote_does_not() {
 }
 
 #[test]
+fn the_timers_of_those_who_are_cut_off_wait_for_no_beat() {
+    let mut call = three_talk();
+    call.split(&["0-1", "2-5"]).advance(8_000);
+    for _ in 0..20 {
+        assert!(call.advance(50).operate(0, |peer, now| peer.poll_prompt_timeout(now)).is_some());
+    }
+}
+
+#[test]
 fn a_newcomers_first_words_are_read_as_they_come() {
     let mut call = three_talk();
     call.step("do = 'join', who = '6', via = 1").within(1_000, |call| call.members(3).len() == 7);

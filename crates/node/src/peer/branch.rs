@@ -72,6 +72,8 @@ pub(super) struct Branch {
     changing_until: Time,
     /// Until when somebody who has just got a seat may be waiting to be heard, or to hear.
     expects_until: Time,
+    /// Until when somebody may be knocking: this device, or another at its door.
+    knocks_until: Time,
     repose: Repose,
 }
 
@@ -150,6 +152,7 @@ impl Branch {
             ending: None,
             changing_until: Time::default(),
             expects_until: Time::default(),
+            knocks_until: Time::default(),
             repose: Repose::Stirred,
         }
     }
@@ -312,12 +315,12 @@ impl Branch {
         others.chain(self.courier.poll_timeout()).fold(self.membership.poll_timeout(), Time::min)
     }
 
-    /// While the call changes, every wait of the vote delays somebody's first word.
+    /// From the first knock until the call has changed, every wait delays somebody's first word.
     pub fn prompt_timeout(&self, now: Time) -> Option<Time> {
         let due = || {
             self.links.poll_timeout().into_iter().fold(self.membership.poll_timeout(), Time::min)
         };
-        (now < self.changing_until && !self.media.is_crowded()).then(due)
+        (now < self.changing_until.max(self.knocks_until) && !self.media.is_crowded()).then(due)
     }
 
     /// Whether hellos, keys and first frames are read as they come. A device that is short of
@@ -389,6 +392,9 @@ impl Branch {
         {
             self.repose = Repose::Stirred;
             self.shut_out(now);
+            if !self.membership.has_quorum() {
+                self.knocks_until = now + CHANGE;
+            }
         }
     }
 
@@ -413,6 +419,9 @@ impl Branch {
                     LinkEvent::Media(..) | LinkEvent::Multicast(..) | LinkEvent::Status(..)
                 ) {
                     self.repose = Repose::Stirred;
+                }
+                if matches!(event, LinkEvent::Knock(_)) {
+                    self.knocks_until = now + CHANGE;
                 }
                 match event {
                     LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
