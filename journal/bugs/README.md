@@ -121,6 +121,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A brief heal made a parting permanent](merge-cut-short.md) | fixed |
 | [Two ways for a merge to leave one member behind](merge-leaves-one-behind.md) | fixed |
 | [Three more ways for a few to decide for the rest at a merge](more-ways-for-a-few-to-decide.md) | fixed |
+| [A guest was left out of a merge, though its guide had vouched for it again](mover-kept-a-closed-voucher.md) | fixed |
 | [A newcomer could be left behind by the regrouper who had just seated it](newcomer-left-behind-by-a-merge.md) | fixed |
 | [Where nobody had a chain, no act was quick](no-chain-one-act.md) | fixed |
 | [In a large frozen call the offer of a successor came and went](offer-comes-and-goes.md) | fixed |
