@@ -58,3 +58,36 @@ So the chores of one turn cost 23 µs in place of 33, and the simulator's prices
 ## What it costs
 
 A follower may take a member for in touch up to 250 ms longer. It acts on no silence but its hub's, which it reads at each turn. A hub, a proposer and a member with no quorum are at most 20 ms late.
+
+## Pinned seeds
+
+Calls of up to eight kept every byte of their runs, by construction. Of the larger tests, all traps were played, and a third of the found scenarios. Three went red.
+
+| Test | What it showed | Fresh seeds that fail, before and after |
+| --- | --- | --- |
+| `nobody_repeats_for_a_listener_who_has_missed_only_the_end_of_a_talk` | The talk ends just too late for a bulletin, and the listener searches | 7 and 6 of 24 |
+| `unheard_group`, seed 2 | One of the group is dropped a view before the rest, who lack its key until they are dropped too: 620 ms | 0 and 0 of 48 |
+| `left_call_gains_a_companion`, seed 1 | A marked gap no longer showed | Not counted |
+
+## Those who are cut off
+
+A member who hears nobody knocks at its own call's doors every 20 ms, and had a second timer for the neighbours, of 10 ms. Each was a wake, and a turn.
+The lookout now takes two neighbours in one turn, and waits for the other timer if that is within a tick. It knocks as often as before. This changes runs of small calls too.
+
+| Turns of the cut-off in 6 s, in 100 crews | Before | After |
+| --- | --- | --- |
+| For the lookout | 20,612 | 1,628 |
+| For their own doors | 13,415 | 17,910 |
+| In all | 38,817 | 24,171 |
+
+The second row rose because a turn counts under the first timer that was due.
+
+## Statuses and bulletins
+
+We suspected that these grow as the square around a new view. **They do not.** When seven of 50 return, the membership asks for 18 statuses and 18 probes in each call, and for no more bulletins than in steady talk. When 27 of 60 return it asks for 37, 111, and 36 bulletins.
+The hub also beats to its two watchers every 20 ms until a second after the last view. That is the same at any size, and buys a quick takeover. Nothing was changed.
+
+## What is left
+
+A follower still takes about eight turns a view: the proposal, its commit, the stint's end, two writes, the certificate, the turn that this stirs, and a tick. Those cost about 0.2 ms in all.
+A small call surveys at every turn. Its cost is the turn's, and not the seats'. To leave word of talk to the hub there would save a third of a follower's turns in steady talk, which we estimate at 0.3% of its processor time. It was not built.
