@@ -80,7 +80,7 @@ The lookout now takes two neighbours in one turn, and waits for the other timer 
 | For their own doors | 13,415 | 17,910 |
 | In all | 38,817 | 24,171 |
 
-The second row rose because a turn counts under the first timer that was due.
+The second row rose because a turn counts under the first timer that was due. With [the leader's mends](a-crowds-leader.md), 5 of 250 fresh seeds failed, against 6 before.
 
 ## Statuses and bulletins
 

@@ -31,3 +31,10 @@ fn a_heal_takes_each_member_a_few_surveys_a_view() {
     let views = work["MLS commits made"];
     assert!(views > 0 && work["surveys"] < 7 * members * views, "{work:?}");
 }
+
+#[test]
+fn a_leader_plans_its_bulletins_and_packs_its_tree_less_often_than_votes_and_entrants_come() {
+    let work = heal(40, 8);
+    assert!(work["bulletins planned"] < work["sent Vote"], "{work:?}");
+    assert!(2 * work["trees deflated"] <= work["MLS Welcomes opened"], "{work:?}");
+}

@@ -3,6 +3,7 @@
 //! The vote orders the commits. A commit is staged when it is proposed and adopted when its view is
 //! certified, and only if nobody outside the view's list would hold its key.
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub(crate) struct TreeKey {
     staged: Vec<(ViewNumber, Digest, Epoch)>,
     /// Public material of recent and proposed views, oldest first.
     shelf: VecDeque<Shelved>,
+    /// Those who enter together mostly lack the same leaves, and to deflate a crowd's tree takes milliseconds.
+    packed: RefCell<Option<Packed>>,
     /// The leaves of the last tree that we had when we asked for a seat, or lost the key.
     pub leaves: Leaves,
     /// Since when we have waited for the next keying.
@@ -60,6 +63,14 @@ struct Shelved {
     welcome: Option<Arc<Welcome>>,
 }
 
+/// The last Welcome that we packed.
+struct Packed {
+    /// The hashes of its view and its keying.
+    names: [Digest; 2],
+    kept: LeafPrints,
+    welcome: Arc<Welcome>,
+}
+
 /// The outcome of one try to get the next key.
 pub(crate) enum Progress {
     Keyed(Arc<View>, EpochSecret),
@@ -80,6 +91,7 @@ impl TreeKey {
             stalled_since: None,
             staged: Vec::new(),
             shelf: VecDeque::new(),
+            packed: RefCell::default(),
             leaves: Leaves::default(),
             wanted_since: None,
             lost: false,
@@ -288,17 +300,27 @@ impl TreeKey {
     /// What an entrant of `view`, which `step` makes, needs for its key beside the leaves that it has `kept`.
     pub fn welcome(&self, view: &View, step: &Step, kept: &LeafPrints) -> Option<Arc<Welcome>> {
         let shelved = self.shelf.iter().find(|shelved| shelved.digest == step.keying)?;
+        let names = [view.hash(), step.keying];
+        if let Some(last) = &*self.packed.borrow()
+            && (last.names, &last.kept) == (names, kept)
+        {
+            return Some(last.welcome.clone());
+        }
         let since = |device: &DeviceId| Some(view.seat(device)?.since.0);
         let tree = kept.thin(shelved.tree.as_ref()?, since);
-        Some(Arc::new(match &shelved.keying {
+        let welcome = Arc::new(match &shelved.keying {
             Some(keying) => keying.for_entrants(&tree, holders(view)),
             None => shelved.welcome.as_ref()?.with_tree(&tree, holders(view)),
-        }))
+        });
+        muster_base::count("trees deflated", 1);
+        self.packed.replace(Some(Packed { names, kept: kept.clone(), welcome: welcome.clone() }));
+        Some(welcome)
     }
 
     /// Drops old material, but not that of the newest key or the next, which may be needed at any time.
     pub fn expire(&mut self, now: Time) {
         let keyed = self.keyed();
+        self.packed.take();
         self.shelf.retain(|shelved| {
             [keyed, keyed.next()].contains(&shelved.number) || now - shelved.at < KEYING_LIFE
         });

@@ -294,19 +294,18 @@ impl Presence {
         }
     }
 
-    /// Gives each link its role, and closes those that have no more use. `former_side` tells the
-    /// dropped with whom we still share a key.
+    /// Gives each link its role, or `only` one, and closes those that have no more use. `former_side`
+    /// tells the dropped with whom we still share a key.
     pub fn arrange(
         &mut self,
         now: Time,
         net: &mut dyn Net,
         view: &View,
-        me: Holder,
+        (me, only): (Holder, Option<&Incarnation>),
         former_side: impl Fn(Holder) -> bool,
     ) {
-        self.words.retain(|peer, word| view.seat_of((word.device, *peer)).is_some());
         let (listed, patience) = (view.seat(&me.0).is_some(), self.patience());
-        self.contacts.retain(|peer, contact| {
+        let mut keeps = |peer: &Incarnation, contact: &mut Contact| {
             let seat = view.seat(&contact.device);
             let seated = seat.is_some_and(|seat| seat.incarnation == *peer);
             // Media hears of a view after we do.
@@ -335,7 +334,15 @@ impl Presence {
                 net.open(now, *peer, role, None);
             }
             keep
-        });
+        };
+        if let Some(peer) = only {
+            if self.contacts.get_mut(peer).is_some_and(|contact| !keeps(peer, contact)) {
+                self.contacts.remove(peer);
+            }
+            return;
+        }
+        self.contacts.retain(keeps);
+        self.words.retain(|peer, word| view.seat_of((word.device, *peer)).is_some());
         let contacts = &self.contacts;
         self.notable.retain(|peer| contacts.get(peer).is_some_and(|it| hub::is_notable(it.status)));
     }

@@ -3,10 +3,10 @@
 //! A crowd may die of what a seat brings: the download, or the audio on its shared uplink. A newcomer
 //! shows its seat before that, so it must also be heard some time later.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use muster_base::{Incarnation, Time, ms};
+use muster_base::{IdMap, Incarnation, Time, ms};
 
 use crate::presence::Reach;
 
@@ -15,7 +15,7 @@ const PROBATION: Duration = ms(100);
 
 /// When each member was first seen to have taken its seat.
 #[derive(Default)]
-pub(crate) struct Probation(BTreeMap<Incarnation, Time>);
+pub(crate) struct Probation(IdMap<Incarnation, Time>);
 
 impl Probation {
     pub fn watch(&mut self, now: Time, seats: &[Reach]) {

@@ -3,12 +3,11 @@
 
 mod runs;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Incarnation, Time, ms, wire};
+use muster_base::{DeviceId, IdMap, Incarnation, Time, ms, wire};
 use muster_net::{CROWD, Delivery, Fact, MAX_POST, MAX_RETOLD, Net, Site};
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +76,7 @@ impl Word {
 pub(super) struct Publisher {
     sent_at: Option<Time>,
     /// What the last bulletin said of each incarnation, and whether it was late.
-    said: BTreeMap<Incarnation, (BulletinEntry, bool)>,
+    said: IdMap<Incarnation, (BulletinEntry, bool)>,
     /// When those who asked for a bulletin of their own were last sent one.
     served_at: Time,
     claimed_at: Option<Time>,
@@ -85,6 +84,16 @@ pub(super) struct Publisher {
     moves: Vec<SocketAddr>,
     /// Whether all have been told that somebody is kept out.
     kept_out: bool,
+    /// When to come back, and our own status, as we last worked that out. `None` once a survey or a
+    /// glance may have changed it.
+    planned: Option<(Time, Status)>,
+}
+
+impl Publisher {
+    /// Takes a new survey, or a glance that has found what a bulletin may have to say.
+    pub fn replan(&mut self) {
+        self.planned = None;
+    }
 }
 
 impl Presence {
@@ -176,12 +185,43 @@ impl Presence {
             return None;
         }
         self.set_status(view.index(&me)?, status);
-        let claims = nominee.is_some() || self.hub.is_claiming(now, self.round_trip);
+        let stands = |(at, own): &(Time, Status)| now < *at && *own == status && nominee.is_none();
+        let next = match self.publisher.planned.filter(stands) {
+            Some((at, _)) => at,
+            None => self.send_bulletins(now, net, view, (me, status), (seat, nominee.is_some())),
+        };
+        self.publisher.planned = Some((next, status));
+        Some(next)
+    }
+
+    /// Whether a bulletin might have to tell that a seat has changed from `old` to `new`, or be sent to it.
+    pub(super) fn may_be_news(&self, old: &Reach, new: &Reach) -> bool {
+        let told = |it: &Reach| {
+            let flags = [Flag::InCamp, Flag::Hidden, Flag::KeepsOut].map(|flag| it.status.is(flag));
+            let has_spoken = it.status != Status::default();
+            let link = (self.is_prompt(it), it.in_touch, it.present, it.standing, it.moved_to);
+            (flags, has_spoken, it.status.site, it.status.fitness(), link)
+        };
+        new.status.is(Flag::Uninformed) || told(old) != told(new)
+    }
+
+    /// Sends those that are due, which name the hub in `seat`: we, or the nominee to whom we `give_way`.
+    fn send_bulletins(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        (me, status): (DeviceId, Status),
+        (seat, gives_way): (SeatIndex, bool),
+    ) -> Time {
+        muster_base::count("bulletins planned", 1);
+        let claims = gives_way || self.hub.is_claiming(now, self.round_trip);
         let mut sites = Vec::from_iter(self.seats.iter().filter_map(|seat| seat.status.site));
         sites.sort_unstable();
         let told =
             Vec::from_iter(self.seats.iter().map(|it| (it.voice, self.entry(it, me, &sites))));
-        let Publisher { sent_at, said, served_at, claimed_at, moves, kept_out } = &self.publisher;
+        let Publisher { sent_at, said, served_at, claimed_at, moves, kept_out, .. } =
+            &self.publisher;
         let gap = NEWS_EVERY
             .max(4 * net.pressure(now).wait.likely)
             .min(BEAT)
@@ -213,14 +253,14 @@ impl Presence {
             || (keeps_out && self.is_large())
                 && !(*kept_out || self.is_quorate() || net.pressure(now).filled)
             || moved.iter().any(|address| !moves.contains(address));
-        let first = claims && *claimed_at < Some(self.hub.since()) || nominee.is_some();
+        let first = claims && *claimed_at < Some(self.hub.since()) || gives_way;
         let due = sent_at
             .filter(|_| !first)
             .map_or(now, |at| if news { at + gap } else { net.next_beat(at, self.beat()) });
         let asks = |seat: &&Reach| {
-            let told = self.contacts.get(&seat.voice).and_then(|contact| contact.told());
+            let told = || self.contacts.get(&seat.voice).and_then(|contact| contact.told());
             !said.contains_key(&seat.voice)
-                || told.is_some_and(|(at, status)| status.is(Flag::Uninformed) && at > *served_at)
+                || told().is_some_and(|(at, status)| status.is(Flag::Uninformed) && at > *served_at)
         };
         let others = self.seats.iter().filter(|seat| seat.device != me);
         let to: Vec<_> = match now >= due {
@@ -233,7 +273,7 @@ impl Presence {
         };
         // Those who ask at about one time share an answer.
         if now < due && !to.is_empty() && now - *served_at < gap / 3 {
-            return Some(due.min(*served_at + gap / 3));
+            return due.min(*served_at + gap / 3);
         }
         if !to.is_empty() {
             let most = if told.len() > CROWD { MAX_RETOLD } else { MAX_POST };
@@ -251,11 +291,11 @@ impl Presence {
                 entry.status = presumed.map_or(entry.status, |_| Status::default());
                 publisher.said.entry(voice).or_insert((entry, late));
             }
-            return Some(due);
+            return due;
         }
         (publisher.sent_at, publisher.said) = (Some(now), told.into_iter().collect());
         (publisher.claimed_at, publisher.moves, publisher.kept_out) = (Some(now), moved, keeps_out);
-        Some(net.next_beat(now, self.beat()))
+        net.next_beat(now, self.beat())
     }
 
     /// What to say of `seat`, and whether it is late. `sites` are those of all seats, in order.

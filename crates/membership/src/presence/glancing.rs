@@ -49,6 +49,7 @@ enum Found {
 
 impl Presence {
     pub(super) fn note_surveyed(&mut self, now: Time, view: &View, me: DeviceId) {
+        self.publisher.replan();
         let can_vote = view.index(&me).is_some_and(|me| self.reach(me).can_vote());
         self.surveyed = (view.seats.len() > FEW).then(|| Surveyed {
             at: now,
@@ -159,6 +160,9 @@ impl Presence {
             new.status.set(Flag::NoQuorum, !self.is_quorate());
         }
         self.seats[usize::from(at)] = new;
+        if self.is_hub() && self.may_be_news(&old, &new) {
+            self.publisher.replan();
+        }
 
         let address = link.and_then(|it| it.address).filter(|_| new.own_silence < BEAT);
         let has_moved =
@@ -185,12 +189,12 @@ impl Presence {
 
     /// Whether a `status` that `peer` has given in passing is the hub's business, and not ours. The links
     /// know already whether it talks. In a crowd all is left to the hub, and otherwise only what a
-    /// member says whom we count on as it is.
+    /// guest says, or a member whom we count on as it is.
     pub fn leaves_to_hub(&self, view: &View, peer: &Incarnation, status: Status) -> bool {
         let is_counted_on = || {
             let contact = self.contacts.get(peer).filter(|it| !it.chase.is_on())?;
-            let at = view.index(&contact.device).filter(|_| contact.device != view.leader)?;
-            let seat = self.seats.get(usize::from(at))?;
+            let Some(at) = view.index(&contact.device) else { return Some(true) };
+            let seat = self.seats.get(usize::from(at)).filter(|it| it.device != view.leader)?;
             let bearing = |it: Status| {
                 let flags =
                     [Flag::Leaving, Flag::Retired, Flag::Hidden, Flag::Unwritable, Flag::KeepsOut];
