@@ -147,6 +147,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Where the time goes](where-the-time-goes.md) | measured |
 | [The program's code in huge pages](huge-pages.md) | not in the product |
 | [Sixty who all talk, on eight cores](a-busy-processor.md) | decided |
+| [What a crowd's leader computes](a-crowds-leader.md) | decided |
 | [Checking each signature once](a-quicker-lab.md) | decided |
 | [A side returns in one view](a-side-returns-in-one-view.md) | decided |
 | [Fewer packets from a talker that is short of processor time](a-starved-talker.md) | decided |
