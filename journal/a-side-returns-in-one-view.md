@@ -54,3 +54,24 @@ But it also wrote the views that it had missed, and its seat then queued behind 
 - **That any member should summon.** Three knocks get through before the first answer, so three did. Now only the leader does, unless the side does not know who that is.
 - **That no view of many entrants should be counted.** A rush of newcomers is no heal, and keeps its trip.
 - **That two round trips were enough.** With real processes on too few cores the last came 100 to 300 ms later, and then waited 230 ms for a second view. Hence the lag.
+
+## What the slowest waits were for
+
+About twenty of the slowest waits of the fleet's proxy were read packet by packet, in the simulator. Hardly any was a side's.
+
+| It waited for | Cost, ms | Mend |
+| --- | --- | --- |
+| A lone returner waited for a side that had been dropped at about the same time, and was still away | 120 | Its knock says that it was alone. Others like it knock by themselves, so it waits 35 ms |
+| A lone returner to a large call watched a leader who had gone, and tried another door in one turn of six | 150 on average | That share grows with the cut, to one turn of two after 6 s |
+| A restarted member of a small call tried one door a turn, and half of those were the cut-off leader's | Up to 1,700 | With room, its second and third turns try one more, as in a large call |
+| A device that has lost all its calls [taps first](a-knock-crosses-once.md) | 60 | **Not mended.** It cannot know that its link is wide |
+| A fourth seat beside three needs all three to be heard after the request | 60, in half of all crews | **Not mended.** The vote would hear them, but a proposal must be finished even if one is dead |
+| Two return to a call of two, and the second waits out the first's [probation](crowds-that-vanish.md) | 250 | **Not mended.** A returner too can die of its seat |
+| A seat beside a member who has just fallen silent waits for that one's drop | 400 to 1,100 | **Not mended.** It keeps the call able to vote |
+
+Three kinds of datagram were waste.
+
+- **Slices.** After 400 ms with no answer every other knock was sliced, in case the path was narrow, and the first answer then had that path tested. Any cut did that.
+  Now the first, second, fourth, eighth and so on are sliced, and a path is tested only if one has just been. Sixty knocks in a cut are 66 datagrams, where they were 86.
+- **Enquiries.** Each member looks for the dropped now and then, when something wakes it. A returner's knock did, so it was asked where it was by those who were seating it.
+- **Second downloads.** In a large side each knocks at two doors. The eight whom the leader guides fetched from the other too, if its answer came first.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use muster_lab::scenario::Scenario;
-use muster_lab::sim::{Options, Sim};
+use muster_lab::sim::{Incident, Options, Sim};
 
 /// The work of the heal, in a call of so many `members` from which `side` was cut off for a while.
 /// `steps` may do more.
@@ -55,4 +55,15 @@ fn a_side_whose_last_member_dies_at_the_heal_comes_without_it() {
     let work = work(36, "10-13", "0-9,14-35", "{ at_s = 8.99, do = 'kill', who = 13 }", 1);
     let seated = (count(&work, "MLS commits made"), count(&work, "MLS Welcomes opened"));
     assert_eq!(seated, (1, 3), "{work:?}");
+}
+
+#[test]
+fn one_who_was_cut_off_alone_does_not_wait_for_a_side_that_went_at_the_same_time() {
+    let settings = "media = { talk = 'turns', talkers = 1, spurt_s = 1e4 }";
+    let mut call = Incident::with_settings(24, settings);
+    call.step("do = 'network', who = '0-23', delay_ms = 30").advance(5_000);
+    call.split(&["0-18", "19", "20-23"]).advance(5_000).split(&["0-19", "20-23"]);
+    let waited = call.within(1_000, |call| call.members(0).contains(&19));
+    // The next knock, its trip, the wait for others who are alone, and the vote's two trips.
+    assert!(waited.as_millis() < 40 + 30 + 35 + 60 + 15, "{waited:?}");
 }

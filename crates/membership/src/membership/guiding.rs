@@ -172,7 +172,7 @@ impl Membership {
                     _ = self.presence.meet(now, net, (it.device, it.incarnation), None)
                 });
                 // It may wait for our side.
-                let is_of_side = (2..=MAX_USHERED).contains(&self.petition.company().into());
+                let is_of_side = self.petition.company() > 1 && !self.catch_up.is_unguided;
                 let wait = if is_of_side && may_rush(&net.pressure(now)) {
                     2 * trip
                 } else {
@@ -181,6 +181,9 @@ impl Membership {
                 self.catch_up.put_off(now + wait);
             }
             Some(Guide::Convoy) => self.await_convoy(now, net),
+            None if answer.view > self.number() && self.petition.company() > 1 => {
+                self.catch_up.handle_unguided()
+            }
             None => {}
         }
     }
