@@ -26,6 +26,8 @@ pub enum Delivery {
     Once,
     /// The same, but other members may overhear it, so that one datagram can serve many.
     Aloud,
+    /// The same, and it need not wake anybody: a listener may leave it unread for about a frame.
+    Routine,
     /// It proves its own origin, so members may also pass it on. It then comes as
     /// [`crate::LinkEvent::Spread`], and rarely not at all. A repeat does nothing while the first has
     /// yet to leave, and else takes a safer way.

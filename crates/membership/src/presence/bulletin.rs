@@ -277,9 +277,11 @@ impl Presence {
         }
         if !to.is_empty() {
             let most = if told.len() > CROWD { MAX_RETOLD } else { MAX_POST };
+            let is_routine = now >= due && !(news || claims);
+            let delivery = if is_routine { Delivery::Routine } else { Delivery::Aloud };
             let draw_up = |page| self.draw_up(view, (seat, claims), &told, (page, me));
             for page in pages(0..told.len(), most, &draw_up) {
-                net.send(now, &to, Delivery::Aloud, &page);
+                net.send(now, &to, delivery, &page);
             }
         }
         let publisher = &mut self.publisher;

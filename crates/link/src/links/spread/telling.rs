@@ -7,6 +7,7 @@ use muster_base::{Time, wire};
 use muster_net::MAX_RETOLD;
 
 use super::MIN_LISTENERS;
+use crate::datagram::DatagramKind;
 use crate::frame::LinkFrame;
 use crate::table::Slot;
 use crate::{Cargo, Links};
@@ -17,7 +18,13 @@ const ENVOYS: usize = 2;
 const LONGEST: usize = MAX_RETOLD + 3;
 
 impl Links {
-    pub(super) fn route_post(&mut self, now: Time, mut slots: Vec<Slot>, post: LinkFrame) {
+    pub(super) fn route_post(
+        &mut self,
+        now: Time,
+        mut slots: Vec<Slot>,
+        post: LinkFrame,
+        kind: DatagramKind,
+    ) {
         let payload = wire::encode(&post);
         let is_heard = !self.take_listeners(now, &mut slots).is_empty();
         let mut keyed = slots.clone();
@@ -56,7 +63,7 @@ impl Links {
             }
             crowd.clear();
         }
-        slots.into_iter().chain(crowd).for_each(|slot| self.send_frame(now, slot, post));
+        slots.into_iter().chain(crowd).for_each(|slot| self.send_as(now, slot, &payload, kind));
     }
 
     /// Takes what is going down a tree, and passes it on if a member asks for that.
