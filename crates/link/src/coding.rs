@@ -16,6 +16,9 @@ const MAX_CODED: usize = 100;
 /// The chance of needing a resend that parity aims for. All 59 listeners must get a proposal, so
 /// this makes about one view in a hundred wait.
 pub(crate) const ACCEPTED_RISK: f32 = 2e-4;
+/// The same in a call of a dozen at most, whose views take fewer messages. One packet that was lost
+/// lately then does not have each of them sent three times.
+pub(crate) const RISK_AMONG_FEW: f32 = 1e-3;
 /// The same on a shared wireless network, where a spare makes everybody else wait. A short message on a clean
 /// link has none.
 pub(crate) const RISK_ON_WIRELESS: f32 = 3.5e-2;

@@ -1,5 +1,7 @@
 //! Peers who are late or have just come back are not searched for, and those behind a cut still are.
 
+use std::collections::BTreeMap;
+
 use muster_lab::report::RunReport;
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Options, Sim};
@@ -20,6 +22,10 @@ fn play(members: usize, talk: &str, steps: &str, options: Options) -> RunReport 
     report
 }
 
+fn sent(work: &BTreeMap<String, i64>, kinds: &[&str]) -> i64 {
+    kinds.iter().filter_map(|kind| work.get(&format!("sent {kind}"))).sum()
+}
+
 fn apart_until_ten(sides: &str) -> String {
     format!("{{ at_s = 3, do = 'split', sides = {sides} }}, {{ at_s = 10, do = 'heal' }}")
 }
@@ -28,17 +34,23 @@ fn apart_until_ten(sides: &str) -> String {
 fn thirty_slow_talkers_heal_with_few_searches_and_few_pulses() {
     let slow = Options { computing: 12.0, ..Options::default() };
     let work = play(30, "talk = 'all'", &apart_until_ten("['0-12', '13-29']"), slow).heal_work;
-    let sent = |kinds: &[&str]| -> i64 {
-        kinds.iter().filter_map(|kind| work.get(&format!("sent {kind}"))).sum()
-    };
     // 442 streams begin.
-    assert!(sent(&["Lost", "Reaches"]) < 400, "{work:?}");
-    assert!(sent(&["Pulse", "Probe", "Challenge", "Echo"]) < 1_800, "{work:?}");
+    assert!(sent(&work, &["Lost", "Reaches"]) < 400, "{work:?}");
+    assert!(sent(&work, &["Pulse", "Probe", "Challenge", "Echo"]) < 1_800, "{work:?}");
 }
 
 #[test]
-fn a_cut_just_after_a_heal_is_bridged_in_time_with_and_without_load() {
-    for (late_wakes, at_s) in [(0, 10.4), (0, 10.6), (30, 10.4), (30, 10.6)] {
+fn a_returner_gets_one_reply_from_each_listener_and_searches_for_none() {
+    let steps = apart_until_ten("['0-20', '21-23']");
+    let work = play(24, TURNS, &steps, Options::default()).heal_work;
+    assert!(sent(&work, &["Lost", "Reaches"]) < 100, "{work:?}");
+    // 63 streams begin, and the hub beats briskly for a second.
+    assert!(sent(&work, &["Pulse", "Probe", "Challenge", "Echo"]) < 400, "{work:?}");
+}
+
+#[test]
+fn a_cut_that_begins_at_a_heal_is_bridged_in_time_with_and_without_load() {
+    for (late_wakes, at_s) in [(0, 10.1), (0, 10.4), (30, 10.4), (30, 10.6)] {
         let cut = format!("{{ at_s = {at_s}, do = 'split', sides = ['0-9', '10-19,21-23'] }}");
         let steps = format!("{}, {cut}", apart_until_ten("['0-20', '21-23']"));
         let report = play(24, TURNS, &steps, Options { late_wakes, ..Options::default() });

@@ -1,8 +1,8 @@
 //! What links cost when peers come back, or are late.
 
 use muster_base::{Work, ms};
-use muster_link::is_media;
-use muster_net::Role;
+use muster_link::{UNHURRIED, is_media};
+use muster_net::{Delivery, Role};
 
 use crate::net::{CALM, MEMBER, Net, address};
 
@@ -64,4 +64,33 @@ fn a_returners_word_that_comes_before_its_seat_draws_no_challenge() {
         net.run(ms(1_000));
         assert_eq!((net.peers[0].events.len(), net.sent.len()), (1, 0));
     }
+}
+
+#[test]
+fn a_short_message_in_a_crew_goes_twice_though_a_packet_was_just_lost() {
+    let mut net = Net::call(4, CALM, 1);
+    net.cuts.insert((1, 0));
+    net.probe(1, 0);
+    net.run(ms(1));
+    net.cuts.clear();
+    net.run(ms(500));
+    assert!(net.health(0, 1).loss > 0.015);
+    net.forget();
+    let peer = net.id(1);
+    net.peers[0].links.send(net.now, &peer, b"a vote");
+    net.run(ms(0));
+    assert_eq!(net.sent.len(), 2);
+}
+
+#[test]
+fn a_routine_message_may_lie_unread_and_any_other_may_not() {
+    let is_unhurried = |delivery| {
+        let mut net = Net::call(2, CALM, 1);
+        let peer = net.id(1);
+        muster_net::Net::send(&mut net.peers[0].links, net.now, &[peer], delivery, b"all is well");
+        net.run(ms(30));
+        assert_eq!(net.messages(1).count(), 1);
+        UNHURRIED.contains(&net.sent[0].bytes[0])
+    };
+    assert_eq!([Delivery::Routine, Delivery::Aloud].map(is_unhurried), [true, false]);
 }
