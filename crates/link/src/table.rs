@@ -34,6 +34,8 @@ pub(crate) struct Table {
     /// How many members are at each site, or at none.
     census: LiteMap<Option<Site>, usize>,
     members: usize,
+    /// How many links bear each site's label, guests' too.
+    labels: LiteMap<Site, usize>,
     high_water: u64,
     closed: VecDeque<Closed>,
 }
@@ -107,7 +109,23 @@ impl Table {
         (there, self.members - there)
     }
 
+    /// How many links bear the label of `site`.
+    pub fn labelled(&self, site: Site) -> usize {
+        self.labels.get(&site).copied().unwrap_or(0)
+    }
+
+    /// Whether more links than `count` bear any one label.
+    pub fn has_label_on_over(&self, count: usize) -> bool {
+        self.labels.values().any(|links| *links > count)
+    }
+
     fn count(&mut self, slot: Slot, change: isize) {
+        if let Some(site) = self[slot].reception.site {
+            match self.labelled(site).strict_add_signed(change) {
+                0 => self.labels.remove(&site),
+                links => self.labels.insert(site, links),
+            };
+        }
         if self[slot].is_member() {
             let site = self[slot].reception.site;
             match self.members_at(site).0.strict_add_signed(change) {

@@ -86,6 +86,12 @@ impl Links {
         }
     }
 
+    /// Whether the way to anybody does. Most calls have no site, which shows without a look at each link.
+    pub(super) fn has_backhaul(&self) -> bool {
+        (self.has_site_mates() || self.table.has_label_on_over(self.fewest_mates()))
+            && self.table.slots().any(|slot| self.crosses(slot))
+    }
+
     pub(super) fn shares_its_site(&self, slot: Slot) -> bool {
         let (link, site) = (&self.table[slot], self.table[slot].reception.site);
         site.is_some()
@@ -119,7 +125,8 @@ impl Links {
     /// has been meanwhile, all who are lost there are tried afresh, before any bridge is.
     pub(super) fn find_site(&mut self, now: Time, slot: Slot, last_at: Time) {
         let site = self.table[slot].reception.site;
-        if now - last_at < BLOCKED || site.is_none() || site == self.site() {
+        let is_alone = || site.is_none_or(|site| self.table.labelled(site) == 1);
+        if now - last_at < BLOCKED || is_alone() || site == self.site() {
             return;
         }
         let mates = || self.links().filter(|it| it.0 != slot && it.1.reception.site == site);

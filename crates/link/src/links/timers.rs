@@ -43,7 +43,7 @@ impl Links {
         self.knocks.expire(now);
         self.survey_whereabouts(now);
         self.common.is_crowd = self.is_crowd();
-        let has_backhaul = self.links().any(|it| self.crosses(it.0));
+        let has_backhaul = self.has_backhaul();
         self.common.has_backhaul = has_backhaul;
         self.common.has_sites = has_backhaul || self.has_site_mates();
         // Each link in turn goes first, and so now and then finds the uplink's queue empty.
