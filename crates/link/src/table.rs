@@ -37,15 +37,32 @@ pub(crate) struct Table {
     /// How many links bear each site's label, guests' too.
     labels: LiteMap<Site, usize>,
     high_water: u64,
-    closed: VecDeque<Closed>,
+    /// For each closed link, a counter above all that its peer is known to have used.
+    floors: Closed<u64>,
+    /// Those of former members, who may come back. Nothing is sealed or opened with them meanwhile.
+    agreements: Closed<Agreement>,
 }
 
-/// What is left of a link. Nothing is sealed or opened with it.
-pub(crate) struct Closed {
-    peer: Incarnation,
-    pub agreement: Agreement,
-    /// Above every counter that the peer is known to have used.
-    pub floor: u64,
+/// What is left of the links that were closed last.
+struct Closed<T>(VecDeque<(Incarnation, T)>);
+
+impl<T> Default for Closed<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T> Closed<T> {
+    fn add(&mut self, peer: Incarnation, left: T) {
+        if self.0.len() == MAX_CLOSED {
+            self.0.pop_front();
+        }
+        self.0.push_back((peer, left));
+    }
+
+    fn take(&mut self, peer: &Incarnation) -> Option<T> {
+        Some(self.0.remove(self.0.iter().position(|it| it.0 == *peer)?)?.1)
+    }
 }
 
 impl Table {
@@ -54,9 +71,9 @@ impl Table {
         self.high_water
     }
 
-    /// For a link to `peer` that is being opened again.
-    pub fn take_closed(&mut self, peer: &Incarnation) -> Option<Closed> {
-        self.closed.remove(self.closed.iter().position(|closed| closed.peer == *peer)?)
+    /// For a link to `peer` that is being opened: where its counters start, and what we had agreed.
+    pub fn take_closed(&mut self, peer: &Incarnation) -> (u64, Option<Agreement>) {
+        (self.floors.take(peer).unwrap_or(0), self.agreements.take(peer))
     }
 
     pub fn insert(&mut self, link: Link) -> Slot {
@@ -82,10 +99,10 @@ impl Table {
         let (_, link) = self.places[slot.place].take().expect("an open link");
         let (sent, floor) = link.marks();
         self.high_water = self.high_water.max(sent);
-        if self.closed.len() == MAX_CLOSED {
-            self.closed.pop_front();
+        self.floors.add(*peer, floor);
+        if link.was_member {
+            self.agreements.add(*peer, link.seal.agreement);
         }
-        self.closed.push_back(Closed { peer: *peer, agreement: link.seal.agreement, floor });
         self.by_tag.retain(|entry| entry.1 != slot);
         self.forget_relay(slot);
     }
