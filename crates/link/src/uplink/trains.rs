@@ -14,6 +14,8 @@ const OVERFLOWS: usize = 2;
 /// With no word of a wait it takes so many, each of which has had the second to be answered.
 const BEHEADED: usize = 3;
 const OVERDUE: Duration = ms(300);
+/// The paths are lossy if the first so many of the second lose their heads.
+const LOSSY: (usize, usize) = (5, 16);
 /// The weather is rough if, in so many trains, a timing probe overtakes another by so many milliseconds.
 const ROUGH: (usize, f32) = (24, 25.0);
 /// A burst was shuffled if its last timing probe overtakes its head by so many, and their replies differ by fewer.
@@ -234,6 +236,12 @@ impl Trains {
         let trains = self.since(self.fit_from).filter(is_over);
         let latest = trains.filter(is_long).take(BEHEADED);
         latest.filter(|it| it.head().is_some() && it.spread().is_none()).count() == BEHEADED
+    }
+
+    /// Whether many heads have lately been lost too, which is no overflow's doing.
+    pub fn lose_their_heads(&self, now: Time) -> bool {
+        let latest = self.all.iter().rev().filter(|it| now - it.at >= OVERDUE).take(LOSSY.1);
+        latest.filter(|it| it.head().is_none()).count() >= LOSSY.0
     }
 
     /// Whether a timing probe has lately overtaken another by far, and the replies are unsteady too. If they
