@@ -45,7 +45,7 @@ That build already [brought a side back in one view](a-side-returns-in-one-view.
 Two rules change nothing there, and matter where listeners are silent. Four calls of 50, to each of which seven return, sent 5,971 on one seed.
 That was 10,024 if an unproven listener's reply settles nothing, and 6,238 if a guest's media draws a challenge.
 
-**Allowing for processors gains no more than chance in that table.** It rests on a real trace, in which most rounds were made with a lag of 60 to 250 ms, for peers who had been heard within that time.
+Allowing for processors gains no more than chance in that table. With `--computing 25` both of two seeds broke `time` without it, and neither with it. On the first, the heal took 7,024 datagrams without and 2,414 with.
 It was not measured alone with real processes. Half of a full round is for the split, whose rounds fell from about 10,000 datagrams to 7,000, together with the lapse of offers.
 
 ## Together, with real processes
@@ -77,7 +77,8 @@ On 240 fresh seeds of the search, three broke `time` before and two after, with 
 ## Beside it
 
 - **Routine bulletins** bore the first byte of votes, so each woke its receiver. They now wait for the player's beat, as does a reply to one who talks. In one real pair of runs of 150 peers that was 2% fewer sleeps, which is within the noise.
-- **A crew's messages** went three times once a single packet had been lost, since the risk was set for 59 listeners. In a call of up to 13 they now go twice, up to 3% of loss.
+- **A crew's messages** went three times once a single packet had been lost, since the risk was set for 59 listeners. In a call of up to 13 they now go twice, up to 3% of loss. The heal of 100 crews took 5,481 datagrams, against 5,942 in a build a few commits older.
+  On 150 fresh seeds of those two builds, one broke `time` before and two after. A run's worst gap was longer on average, by five seeds whose gaps vary as widely on both builds when they are dealt again.
 - **Sweeps** were made for every bundle while a timer was near. They are now 15 ms apart: 2,200 in a simulated heal, where there were 15,400. A call with no sites learns that without a look at each link.
 - The links take about a tenth of a fleet's CPU. No function of theirs has over 0.4%, so that looks like cache misses after each sleep. Laying a link out by what a bundle touches was not tried.
 
