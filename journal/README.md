@@ -99,6 +99,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Gaps after the new media path](gaps.md) | decided |
 | [A crowd that is half on one radio](half-on-one-radio.md) | decided |
 | [Holes that a person hears, and talkers who were held for nothing](holes-and-holds.md) | decided |
+| [A peer that is late, or just back, is not lost](late-is-not-lost.md) | decided |
 | [How frames travel](media-topology.md) | decided |
 | [Multicast: who hears it, and how a speaker knows](multicast.md) | decided |
 | [Paths that drop long packets](narrow-paths.md) | decided |

@@ -274,6 +274,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Two who moved together lost each other for over 500 ms](movers-lose-each-other.md) | partly fixed |
 | [A silent member behind a one-way cut was dropped](only-the-first-offer-was-tried.md) | partly fixed |
 | [A path that failed while nobody talked cost the start of the next press](path-that-fails-in-a-silence.md) | partly fixed |
+| [Random loss was taken for an overflowing uplink](random-loss-taken-for-an-overflow.md) | partly fixed |
 | [Knocks, probes and resends had no common limit](tries-without-a-budget.md) | partly fixed |
 | [Talkers who waited to draw a key were taken for lost (partly mended)](turns-to-draw-pass-for-stalls.md) | partly fixed |
 | [Control filled a radio, and nobody saw the queue](unseen-queues.md) | partly fixed |
