@@ -52,4 +52,5 @@ The drawn key still names the last common view, and still goes only to those for
 - The first time that a frame is over 3 ms later than any lately, each listener is told of a stop that is none. That costs a datagram each, and no sound.
 - A first bundle that is lost to somebody just seated is not sent again.
 
-The tests are in `crates/media/tests/media/chatter.rs`.
+[A later entry](a-late-device-sends-less.md) has what starved devices send. The tests are in `crates/media/tests/media/chatter.rs`.
+Against the parent, no run of 200 fresh seeds failed with either build, and 3 of 300 on wide links with each.

@@ -12,7 +12,7 @@ use aws_lc_rs::key_wrap::{AES_128, AesKek, KeyWrap};
 use muster_base::{Digest, Incarnation, wire};
 use muster_keys::EpochSecret;
 use muster_link::{Cargo, Links};
-use muster_membership::{Seat, SeatIndex, Seats, ViewNumber};
+use muster_membership::{Seat, SeatIndex, Seats, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -61,25 +61,33 @@ impl DrawnKey<'_> {
 /// Wraps the secret of one lane.
 struct Wrapper<'a> {
     lane: &'a Lane,
-    under: (ViewNumber, &'a FrameKey),
+    under: (&'a View, &'a FrameKey),
+    /// We have had a new seat since that view, so those who have stayed have long erased its key.
+    was_out: bool,
 }
 
 impl<'a> Wrapper<'a> {
     fn new(keys: &'a Keychain, lane: &'a Lane) -> Option<Self> {
-        Some(Self { lane, under: keys.key_up_to(&lane.view)? })
+        let under = keys.key_up_to(&lane.view)?;
+        Some(Self { lane, under, was_out: lane.view.at(lane.id.seat)?.since > under.0.number })
     }
 
     /// `None` unless `seat` may have that view's key.
     fn wrap(&self, links: &Links, seat: &Seat) -> Option<[u8; WRAPPED]> {
-        let (_, key) = Some(self.under).filter(|(view, _)| seat.since <= *view)?;
+        let (view, key) = self.under;
+        let has_key = match seat.since <= view.number {
+            true => !self.was_out,
+            false => view.seat_of((seat.device, seat.incarnation)).is_some(),
+        };
         let mut wrapped = [0; WRAPPED];
-        let wrapping = wrapping_key(links, key, self.lane.id, &seat.incarnation)?;
+        let wrapping =
+            has_key.then(|| wrapping_key(links, key, self.lane.id, &seat.incarnation))??;
         wrapping.wrap(&*self.lane.secret.0, &mut wrapped).ok()?;
         Some(wrapped)
     }
 
     fn key<'b>(&self, seats: Seats, wrapped: &'b [u8], is_apart: bool) -> DrawnKey<'b> {
-        let apart = is_apart.then(|| (self.lane.view.hash(), self.under.0));
+        let apart = is_apart.then(|| (self.lane.view.hash(), self.under.0.number));
         DrawnKey { id: self.lane.id, apart, seats, wrapped }
     }
 }
@@ -92,7 +100,7 @@ pub fn send(cx: &mut MediaContext, id: KeyId, seats: Seats) {
     let copies =
         new.filter_map(|(index, it)| Some((index, it.incarnation, wrapper.wrap(cx.links, it)?)));
     // Seats mean nothing to one who has only the older view.
-    let is_apart = wrapper.under.0 != id.view;
+    let is_apart = wrapper.under.0.number != id.view;
     let (mut near, mut far): (Vec<_>, Vec<_>) = copies.partition(|(_, peer, _)| {
         !is_apart && cx.links.has_group_key() && cx.links.in_earshot(cx.now, peer)
     });
@@ -125,7 +133,7 @@ pub fn send_with(cx: &mut MediaContext, (id, seat): (KeyId, SeatIndex), packet: 
     let keyed = wrapper.and_then(|wrapper| {
         let wrapped = wrapper.wrap(cx.links, seat)?;
         // A companion needs it for longer than it keeps any view.
-        let is_apart = wrapper.under.0 != id.view || cx.keys.seated_in().is_none();
+        let is_apart = wrapper.under.0.number != id.view || cx.keys.seated_in().is_none();
         Some(wire::encode(&Item::Keyed(wrapper.key(Seats::NONE, &wrapped, is_apart), packet)))
     });
     cx.links.send_media(cx.now, &seat.incarnation, keyed.as_deref().unwrap_or(packet));

@@ -44,6 +44,8 @@ pub struct Keychain {
     adopted_at: Option<Time>,
     /// The view that gave our seat in `certified`, or 0.
     seated_since: ViewNumber,
+    /// The latest certified views that seat us, and whose keys we have not been given. Each has its time.
+    unkeyed: Vec<(Arc<View>, Time)>,
     /// In order of view number. Only staged keys can share one.
     keys: Vec<Key>,
 }
@@ -74,6 +76,7 @@ impl Keychain {
             adopted,
             adopted_at,
             seated_since,
+            unkeyed: Vec::new(),
             keys,
         }
     }
@@ -122,6 +125,8 @@ impl Keychain {
         self.members = LiteMap::from_sorted_store_unchecked(members);
         self.is_seated = self.is_member(&self.me.1);
         self.seated_since = view.seat_of(self.me).map(|seat| seat.since).unwrap_or_default();
+        self.unkeyed.retain(|(_, at)| now - *at < KEEP_OUTDATED / 2);
+        self.unkeyed.extend(self.is_seated.then(|| (view.clone(), now)));
         if let Some(last) = self.certified.replace(view.clone()) {
             self.companions.handle_view(now, links, self.me, (last, &view));
             self.companions.tell_links(links);
@@ -133,10 +138,36 @@ impl Keychain {
     pub fn adopt(&mut self, now: Time, view: Arc<View>, secret: &EpochSecret) {
         if view.number > self.adopted {
             (self.adopted, self.adopted_at) = (view.number, Some(now));
-            self.keys.retain(|key| key.view.number != view.number);
-            let outdated_at = (view.number < self.certified_number()).then_some(now);
-            self.insert(view, secret, Some(now), outdated_at);
+            self.unkeyed.retain(|(it, _)| it.number != view.number);
+            self.replace(now, view, secret, Some(now));
         }
+    }
+
+    /// Whether any one speaker could hand us the key that `id` names, for all of them.
+    pub fn may_borrow(&self, id: KeyId) -> bool {
+        id.draw == 0 && self.unkeyed.iter().any(|(view, _)| view.number == id.view)
+    }
+
+    /// Listens with what a speaker has handed us as the key of the view with this hash, if we know who
+    /// has which seat there. We never talk under it, and a wrong one only fails to open.
+    pub fn borrow(&mut self, now: Time, hash: Digest, secret: &EpochSecret) {
+        if let Some((view, _)) = self.unkeyed.iter().find(|(view, _)| view.hash() == hash) {
+            self.replace(now, view.clone(), secret, None);
+        }
+    }
+
+    fn replace(
+        &mut self,
+        now: Time,
+        view: Arc<View>,
+        secret: &EpochSecret,
+        adopted_at: Option<Time>,
+    ) {
+        let before = self.keys.iter().find(|key| key.view.number == view.number);
+        let outdated_at = (view.number < self.certified_number()).then_some(now);
+        let outdated_at = before.and_then(|key| key.outdated_at).or(outdated_at);
+        self.keys.retain(|key| key.view.number != view.number);
+        self.insert(view, secret, adopted_at, outdated_at);
     }
 
     fn insert(
@@ -151,12 +182,11 @@ impl Keychain {
         self.keys.insert(at, Key { view, frames, drawn: Vec::new(), adopted_at, outdated_at });
     }
 
-    /// The key of `view` if we have it, or else that of the last view before, if our seat is as old.
-    pub fn key_up_to(&self, view: &View) -> Option<(ViewNumber, &FrameKey)> {
-        let older = view.seat_of(self.me)?.since..view.number;
-        let is_last = |key: &Key| key.view.number == self.adopted && older.contains(&self.adopted);
-        let key = self.keys.iter().rfind(|key| key.view.hash() == view.hash() || is_last(key))?;
-        Some((key.view.number, &key.frames))
+    /// The key of `view` if we were given it, or else the last that we were, with its view.
+    pub fn key_up_to(&self, view: &View) -> Option<(&View, &FrameKey)> {
+        let serves = |key: &&Key| key.view.hash() == view.hash() || key.view.number < view.number;
+        let key = self.keys.iter().filter(|key| key.adopted_at.is_some()).rfind(serves)?;
+        Some((&key.view, &key.frames))
     }
 
     /// Keeps a key that `speaker` has drawn, for as long as its view's. If it is new, gives that view's

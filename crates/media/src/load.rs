@@ -72,7 +72,7 @@ impl Load {
         self.frames_in_packet().clamp(1, frames_for(listeners).max(MAX_FRAMES))
     }
 
-    fn frames_in_packet(&self) -> usize {
+    pub fn frames_in_packet(&self) -> usize {
         MAX_BUNDLE / (self.payload + FRAME_BYTES)
     }
 

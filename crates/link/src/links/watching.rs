@@ -36,7 +36,8 @@ impl Links {
 
     pub(super) fn tell_late(&mut self, now: Time, slot: Slot, sent: Stamp) {
         let (peer, wait) = (self.table[slot].peer, self.table[slot].waits.latest());
-        if self.common.uplink.device().may_tell(now) {
+        // What has waited while we were stopped says nothing of its sender's uplink.
+        if !self.reads_backlog && self.common.uplink.device().may_tell(now) {
             let late = Late { sent, wait_ms: wait.as_millis() as u16 };
             if let Some(transmit) = self.seal_alone(now, &peer, LinkFrame::Late(late)) {
                 self.enqueue(now, Item::Sealed(transmit));

@@ -99,6 +99,15 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<C
         .map(|_| CapEstimate { cap: found, since: fit.since })
 }
 
+/// The most milliseconds a byte that the trains from some time on leave likely, and when the last of them left.
+pub(super) fn slowest_likely(trains: &Trains, since: Time) -> Option<(f32, Time)> {
+    let (mut fit, mut last) = (LeastSquares::default(), None);
+    for train in trains.since(since.max(trains.fit_from)) {
+        last = last.or(fit.add(train, false).then_some(train.at));
+    }
+    last.map(|at| (fit.slope().max(0.0) + LIKELY * fit.error(trains.noise()), at))
+}
+
 /// The bytes that a token bucket passes at once, if the trains before one that met a queue `at` some
 /// time show such a bucket: under the same cap, those that met none were spread less.
 pub(super) fn find_bucket(trains: &Trains, at: Time) -> Option<f32> {

@@ -16,7 +16,7 @@ use crate::packet::{Item, ListenerReport};
 use crate::radio_check::Reading;
 use crate::recap::Recap;
 use crate::routes::THRONG;
-use crate::speaking::are_taking_turns;
+use crate::speaking::{LAGGING, are_taking_turns};
 use crate::stream::Stream;
 
 /// When a multicast stalls, only the members in so many seats after its speaker's complain at once.
@@ -102,7 +102,10 @@ impl Listening {
         if !self.on_hook && self.complaints < MAX_COMPLAINTS && !futile && !are_taking_turns(cx) {
             // Whatever has hit one of many talkers has hit their other listeners too.
             let chorus = self.is_crowded() && self.hears_many_multicast(cx.now);
-            self.complaints += if chorus { MAX_COMPLAINTS / 3.0 } else { 1.0 };
+            let price = if chorus { MAX_COMPLAINTS / 3.0 } else { 1.0 };
+            // Beside a device that lags, most of what is overdue is only late too, and a repair would be.
+            let lag = Some(cx.links.pressure(cx.now).lag).filter(|lag| *lag > LAGGING);
+            self.complaints += lag.map_or(price, |lag| lag.div_duration_f32(PERIOD).max(price));
             cx.send(to, &Item::Report(report));
         }
     }

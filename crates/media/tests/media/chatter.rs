@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use muster_base::ms;
 use muster_membership::KeyEvent;
+use muster_net::Jam;
 
-use crate::call::Call;
 use crate::call::Change::*;
+use crate::call::{Call, frame};
 
 /// Those of fourteen who are cut off together.
 const SIDE: Range<usize> = 9..14;
@@ -144,4 +146,105 @@ fn a_returner_whose_welcome_is_just_behind_the_talk_asks_nobody_for_a_key() {
     call.run(200);
     assert_eq!(came(&mut call, 0..13, &["Lacks"]), 0);
     assert!((0..13).all(|speaker| call.heard(speaker, 13, &frames) == frames.len()));
+}
+
+#[test]
+fn a_returner_that_has_a_seat_and_no_key_asks_few_speakers_and_hears_all() {
+    let mut call = drop_the_side();
+    call.network.ports.iter_mut().for_each(|port| port.side = 0);
+    let view = call.decide(SIDE.map(Join));
+    call.install(0..13, &view);
+    call.tell(13, KeyEvent::Certified(view.0.clone()));
+    let frames = call.listen(500);
+    let asked = came(&mut call, 0..13, &["Lacks"]);
+    assert!(asked <= 3, "{asked} were asked");
+    assert!((0..13).all(|speaker| call.heard(speaker, 13, &frames) == frames.len()));
+}
+
+#[test]
+fn a_returner_that_draws_a_key_is_not_asked_for_it_by_its_own_side() {
+    let mut call = drop_the_side();
+    call.network.ports.iter_mut().for_each(|port| port.side = 0);
+    call.talk([13]);
+    let view = call.decide(SIDE.map(Join));
+    call.install(0..13, &view);
+    call.tell(13, KeyEvent::Certified(view.0.clone()));
+    let frames = call.listen(500);
+    assert_eq!(came(&mut call, SIDE, &["Key"]), 0);
+    assert!((0..13).all(|listener| call.heard(13, listener, &frames) == frames.len()));
+}
+
+#[test]
+fn the_frames_of_a_late_wake_leave_in_that_wake_as_one_bundle() {
+    let (mut call, processor) = (Call::silent(44, 44), muster_link::Controller::default());
+    call.peers[0].links.share(&processor);
+    call.talk([0]);
+    call.run(1_005);
+    call.talk([]);
+    call.peers[0].running = false;
+    for _ in 0..6 {
+        let newest = call.run(160).end;
+        let speaker = &mut call.peers[0];
+        (0..16).for_each(|_| processor.note_wake(call.now, ms(180)));
+        for sequence in newest - 3..=newest {
+            speaker.media.speak(call.now, &mut speaker.links, &frame(0, sequence));
+        }
+        while let Some(transmit) = speaker.links.poll_transmit(call.now) {
+            call.network.send(call.now, 0, transmit);
+        }
+        came(&mut call, 0..44, &[]);
+        call.run(40);
+        assert_eq!(call.heard(0, 1, &(newest - 3..newest + 1)), 4);
+        assert_eq!(came(&mut call, 1..2, &["Own"]), 1);
+    }
+}
+
+#[test]
+fn a_talker_whose_uplink_has_shown_room_seldom_measures_it_again() {
+    let mut call = Call::silent(30, 30);
+    call.talk([0]);
+    call.run(10_000);
+    let others =
+        |call: &Call| call.network.packets - call.peers.iter().map(|it| it.came[0]).sum::<usize>();
+    let before = others(&call);
+    call.run(10_000);
+    let sent = others(&call) - before;
+    assert!(sent <= 240, "{sent} datagrams besides voice");
+}
+
+#[test]
+fn a_listener_that_lags_asks_for_fewer_repairs() {
+    let reports = |late| {
+        let (mut call, processor) = (Call::silent(12, 12), muster_link::Controller::default());
+        call.peers[0].links.share(&processor);
+        call.talk(1..12);
+        call.run(1_000);
+        // The talkers read what comes, but their frames are held up.
+        call.network.ports[1..].iter_mut().for_each(|port| port.uplink_kbit = Some(1));
+        for _ in 0..10 {
+            (0..16).for_each(|_| processor.note_wake(call.now, ms(late)));
+            call.run(100);
+        }
+        came(&mut call, 1..12, &["Report"])
+    };
+    let (prompt, lagging) = (reports(0), reports(150));
+    assert!(lagging > 0 && 3 * lagging < prompt, "{lagging} against {prompt}");
+}
+
+#[test]
+fn listeners_who_were_stopped_do_not_tell_the_talker_of_a_queue() {
+    let is_told = |were_stopped| {
+        let mut call = Call::silent(12, 12);
+        call.talk([0]);
+        call.run(3_000);
+        call.peers[1..].iter_mut().for_each(|peer| peer.links.reads_backlog = were_stopped);
+        call.network.ports[0].delay_ms = 600;
+        call.run(60);
+        call.talk([]);
+        call.run(10);
+        call.network.ports[0].delay_ms = 25;
+        call.run(650);
+        call.peers[0].links.pressure(call.now).jam > Jam::Clear
+    };
+    assert_eq!([false, true].map(is_told), [true, false]);
 }
