@@ -295,6 +295,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A narrow radio was found anew for every path, and once at most for multicast](narrow-end-found-path-by-path.md) | fixed |
 | [A talker behind a narrow tunnel was unheard by a camp for half a second](narrow-path-to-an-envoy.md) | fixed |
 | [A talker whose own end was narrow lost 600 ms on untested paths](new-path-beside-narrow-ones.md) | fixed |
+| [A starved speaker's newest frames waited for its next wake](newest-frames-wait-for-the-next-wake.md) | fixed |
 | [No relay was sought to a member who seemed absent](no-relay-to-the-absent.md) | fixed |
 | [One listener among many missed multicast for seconds](one-narrow-listener.md) | fixed |
 | [Those on one side of a split lost each other](one-side-loses-its-own.md) | fixed |
@@ -305,6 +306,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A pair that lost its path was slow to find the member who bridged it](slow-to-find-a-bridge.md) | fixed |
 | [Speech stepped down, and still did not fit](small-frames-sent-singly.md) | fixed |
 | [One stall made the air short for a minute](stall-taken-for-short-air.md) | fixed |
+| [Listeners who had been stopped told a talker of a queue](stopped-listeners-tell-of-a-queue.md) | fixed |
 | [A relay that had been stopped passed on old sound](stopped-relay-passed-old-sound.md) | fixed |
 | [Two peers beside a carrier sent it thousands of packets a second](storm-at-a-carrier.md) | fixed |
 | [A talk stayed on a guessed relay that had gone](talk-stayed-on-a-dead-guess.md) | fixed |
