@@ -51,6 +51,15 @@ fn so_does_one_that_took_the_leader_with_it() {
 }
 
 #[test]
+fn a_large_side_knocks_at_two_doors_and_each_downloads_once() {
+    let all = Vec::from_iter((1..=4).map(|seed| work(36, "0-13", "14-35", "", seed)));
+    let sum = |what| all.iter().map(|work| count(work, what)).sum::<i64>();
+    assert_eq!(sum("MLS commits made"), 4);
+    // A download that holds no Welcome is a second one, or was sent before the proposal.
+    assert!(sum("sent Legs") < 4 * 30 && sum("sent Wish") < 4 * 40, "{all:?}");
+}
+
+#[test]
 fn a_side_whose_last_member_dies_at_the_heal_comes_without_it() {
     let work = work(36, "10-13", "0-9,14-35", "{ at_s = 8.99, do = 'kill', who = 13 }", 1);
     let seated = (count(&work, "MLS commits made"), count(&work, "MLS Welcomes opened"));
