@@ -21,10 +21,10 @@ The side also learnt of the heal late. Its members knock in turn. The first was 
 | Members lodge a request with the leader in advance | Not built. It is the only way to 160 ms for all, but costs a key package for each seat, and would seat those who are not back |
 | **A knock names its side, whoever gets the first summons the rest, and the leader waits for those names** | Chosen |
 
-A summons is a knock that wants no answer, so it needs no link and no new datagram. It names the leader's device and no address, so a forged one sends nobody to a new place, and counts as any other sign.
+A summons is a knock that wants no answer, so it needs no link and no new datagram. It names the leader's device and no address, so a forged one counts as any other sign: its source may get a knock.
 It is not sent on thin or shared links, where the first tells the rest as before.
 
-The leader waits two round trips, or while they keep coming, for 300 ms at most, and twice its own lag longer if it is short of processors. Any entrant who was not dropped ends the wait.
+The leader waits two round trips, or while they keep coming, for 300 ms at most, and twice its own lag longer if it is short of processors. Any entrant who was not dropped ends the wait. Leaves and drops wait too, or a busy call would split most sides. [Nobody can prolong that.](bugs/a-replayed-knock-holds-a-view.md)
 
 ## What each part gains
 
@@ -69,9 +69,11 @@ About twenty of the slowest waits of the fleet's proxy were read packet by packe
 | Two return to a call of two, and the second waits out the first's [probation](crowds-that-vanish.md) | 250 | **Not mended.** A returner too can die of its seat |
 | A seat beside a member who has just fallen silent waits for that one's drop | 400 to 1,100 | **Not mended.** It keeps the call able to vote |
 
-Three kinds of datagram were waste.
+Four kinds of datagram were waste.
 
 - **Slices.** After 400 ms with no answer every other knock was sliced, in case the path was narrow, and the first answer then had that path tested. Any cut did that.
-  Now the first, second, fourth, eighth and so on are sliced, and a path is tested only if one has just been. Sixty knocks in a cut are 66 datagrams, where they were 86.
+  Now slices come ever more rarely, down to one a second for each door, and a path is tested only if one has just left. A path that narrows during a cut costs up to that second.
+  The first form went by the count of repeats. But a knock is renewed every 4 s, so a cut of 6 or 10 s healed just as slices were dense again.
 - **Enquiries.** Each member looks for the dropped now and then, when something wakes it. A returner's knock did, so it was asked where it was by those who were seating it.
 - **Second downloads.** In a large side each knocks at two doors. The eight whom the leader guides fetched from the other too, if its answer came first.
+- **Wishes.** Each door also copied the request to the leader's heir. A side's are now copied only if the leader is late.

@@ -45,8 +45,8 @@ pub(crate) fn may_rush(pressure: &Pressure) -> bool {
     pressure.cap.is_none() && !pressure.shared && pressure.past < Past::Short
 }
 
-/// The payload of a knock that wants no answer, but a knock at `leader`. It names no address, so it
-/// sends nobody where they would not have gone.
+/// The payload of a knock that wants no answer, but a knock at `leader`. It names no address, so a
+/// forged one is worth no more than any stray datagram.
 pub(crate) fn summons(leader: DeviceId) -> Vec<u8> {
     wire::encode(&(SUMMONS, leader))
 }

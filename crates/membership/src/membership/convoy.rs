@@ -25,7 +25,7 @@ use crate::{Ticket, View, ViewNumber};
 /// Fewer are not worth a multicast.
 const FEWEST: usize = 4;
 /// The longest that the first of a side waits for the last.
-const BOARDING: Duration = ms(600);
+pub(super) const BOARDING: Duration = ms(600);
 /// A shorter round trip says nothing of how soon the rest will come.
 const LAN: Duration = ms(15);
 /// What each passenger's knock may add to the wait for an answer.
