@@ -11,6 +11,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | --- | --- |
 | [A shift that hung up in the order in which it came froze the call](shift-hangs-up-in-order.md) | partly fixed |
 | [A regroup or a merge made fewer yeses do, or lost them](a-move-made-fewer-yeses-do.md) | fixed |
+| [A replayed knock holds a view](a-replayed-knock-holds-a-view.md) | fixed |
 | [A pause passed for a queue, and a seat took 11 s](adopter-waited-for-its-seat.md) | fixed |
 | [A member's memory grew with every cancel](ages-of-cancels-were-never-forgotten.md) | fixed |
 | [Another life of a member's device held a call up](another-life-holds-a-call-up.md) | fixed |
