@@ -50,6 +50,19 @@ Simulated at `--computing 1`, in the two seconds of a heal, less steady talk. Th
 
 On its own seed the split's priced time rose, from 3,474 to 3,646, with 10,000 more datagrams. The other three seeds had 24,500 to 32,400 before and 26,400 to 30,200 after.
 
+Once a side returned in one view, and the links sent less, we switched only the glances and the leaving of statuses to the hub off and on again, in one run each.
+
+| | Off | On | Floor |
+| --- | --- | --- | --- |
+| Seven of 50: surveys | 1,428 | 136 | 150 |
+| Turns | 1,353 | 786 | |
+| Priced processor time, ms | 559 | 415 | |
+| 33/27: surveys | 4,151 | 573 | 180 |
+| Turns | 3,937 | 2,417 | |
+| Priced processor time, ms | 1,512 | 1,111 | |
+
+With the same switch, four fresh seeds each of `leader_lost`, `thin_links` and `radio_split` kept every promise either way. Their p99 went from 315, 1,261 and 1,605 ms to 271, 1,206 and 798, which may be luck. The longest gap of `radio_split` went from 120 to 240.
+
 Under `perf`, a whole run of one such call had 1,499 samples in surveys before and 449 after, with the glances. The chores had 1,297 and 846, and all else 8,394 and 8,365.
 So the chores of one turn cost 23 µs in place of 33, and the simulator's prices stay.
 
@@ -90,4 +103,4 @@ The hub also beats to its two watchers every 20 ms until a second after the last
 ## What is left
 
 A follower still takes about eight turns a view: the proposal, its commit, the stint's end, two writes, the certificate, the turn that this stirs, and a tick. Those cost about 0.2 ms in all.
-A small call surveys at every turn. Its cost is the turn's, and not the seats'. To leave word of talk to the hub there would save a third of a follower's turns in steady talk, which we estimate at 0.3% of its processor time. It was not built.
+**A crew still surveys at every turn,** about 120 times a heal against a floor of 15. Its cost is the turn's, and not the seats'. To leave word of talk to the hub there would save a third of a follower's turns in steady talk, which we estimate at 0.3% of its processor time. It was not built.

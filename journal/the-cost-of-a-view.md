@@ -26,7 +26,7 @@ No run would stay as it was. What is left within one survey, by reading, is 2 to
 | p50 and p99 at `--computing 4`, 8 seeds | 258, 785 | 255, 473 |
 
 The gain in CPU is within the noise. Our guess is that any pulse from a member who has not been heard for a beat counts as news, and entrants probe everybody.
-It may help tablets, but it changes every run of 17 or more, for a gain that we could not show. The next try should apply it only to a starved device, which changes no ordinary run, and count the surveys.
+It may help tablets, but it changes every run of 17 or more, for a gain that we could not show. The next try should apply it only to a starved device, which changes no ordinary run, and count the surveys. [Glances](glances.md) have since replaced it.
 
 [Ed25519 votes](listed-votes.md) save a sixth, and are used where the processor is short.
 

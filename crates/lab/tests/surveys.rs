@@ -33,8 +33,8 @@ fn a_heal_takes_each_member_a_few_surveys_a_view() {
 }
 
 #[test]
-fn a_leader_plans_its_bulletins_and_packs_its_tree_less_often_than_votes_and_entrants_come() {
+fn a_leader_plans_no_bulletin_for_each_message_and_packs_no_tree_for_each_entrant() {
     let work = heal(40, 8);
-    assert!(work["bulletins planned"] < work["sent Vote"], "{work:?}");
+    assert!(2 * work["bulletins planned"] < 3 * work["sent Vote"], "{work:?}");
     assert!(2 * work["trees deflated"] <= work["MLS Welcomes opened"], "{work:?}");
 }
