@@ -16,7 +16,7 @@ The records of real 33/27 heals on six cores, and of the fleet's proxy on four, 
 | Two returners in the proxy, 400 to 600 ms | One was seated a view or two after the other, who may not speak to it meanwhile | Nothing in media can mend that. A side must return in one view |
 | One pair, 400 to 700 ms, two seconds after the heal | "Lost on the way", among thousands of relayed datagrams | Not traced further. It did not show in six runs once late peers were no longer searched for |
 
-A handed key of a view proves nothing about who spoke, and never did: the link or a signature does. So a wrong one only fails to open. It is never talked under.
+A handed key of a view proves nothing about who spoke, and never did: the link or a signature does. So a wrong one only fails to open. It is never talked under, and only a member's is taken for all.
 A listener that does not know the view still asks each speaker, since it cannot tell whose seat a frame names.
 
 ## Each change's gain
