@@ -59,7 +59,10 @@ One run each on six cores of a busy machine, with the trace on. The second has t
 | Pair keys | 1,001 | 140 |
 | Longest gap, ms | 1,780 | 220 |
 
-The 140 are most likely links that were new, to the two who join meanwhile. On four cores, which cannot carry sixty talkers, rounds and offers stayed under 1,000, and a gap still lasted 3.6 s.
+With the one view, and the other work on a heal, six more runs had gaps of 140, 280 and 120 ms, and of 1,640, 1,120 and 1,420 while builds and tests most likely shared their cores.
+Their rounds and offers were 451 to 1,504, and 539 to 3,524. So the 17 was a lucky run, and those that remain were not traced.
+
+The 140 pair keys are most likely links that were new, to the two who join meanwhile. On four cores, which cannot carry sixty talkers, rounds and offers stayed under 1,000, and a gap still lasted 3.6 s.
 
 ## Real cuts are still bridged
 
@@ -72,6 +75,10 @@ The 140 are most likely links that were new, to the two who join meanwhile. On f
 | `--computing 6` | 7 | 7 |
 
 All that still fail have a lone bridge, and 16 of the 20 are returners who come back only through it. These seeds were also used to choose the rules.
+On two fresh ones, with all the work on a heal, 19 of 264 broke `time` before and 11 after. Those 11 are all such returners. In calls of five a run's longest wait to be on the air rose from 337 to 409 ms at the median.
+That is not traced, and may be the time for one answer. With real processes on four cores, a lone bridge among 24 that appeared 400 ms after a heal kept every promise in three runs of three.
+
+On links of 70 ms with 25 of jitter, a lone bridge still takes over 500 ms on 7 seeds of 24. With these rules switched off it does on 14.
 On 240 fresh seeds of the search, three broke `time` before and two after, with no alarm of safety. On 100 seeds of `farthest_hidden_site`, two had a gap of over a second before, and three after.
 
 ## Beside it
