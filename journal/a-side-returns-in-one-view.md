@@ -61,7 +61,7 @@ About twenty of the slowest waits of the fleet's proxy were read packet by packe
 
 | It waited for | Cost, ms | Mend |
 | --- | --- | --- |
-| A lone returner waited for a side that had been dropped at about the same time, and was still away | 120 | Its knock says that it was alone. Others like it knock by themselves, so it waits 35 ms |
+| A lone returner waited for a side that had been dropped at about the same time, and was still away | 120 | Its knock says that it was alone. Others like it knock by themselves, so it waits 35 ms: proposed after 78, not 163. **Only if a view has followed its drop:** see below |
 | A lone returner to a large call watched a leader who had gone, and tried another door in one turn of six | 150 on average | That share grows with the cut, to one turn of two after 6 s |
 | A restarted member of a small call tried one door a turn, and half of those were the cut-off leader's | Up to 1,700 | With room, its second and third turns try one more, as in a large call |
 | A device that has lost all its calls [taps first](a-knock-crosses-once.md) | 60 | **Not mended.** It cannot know that its link is wide |
@@ -77,3 +77,22 @@ Four kinds of datagram were waste.
 - **Enquiries.** Each member looks for the dropped now and then, when something wakes it. A returner's knock did, so it was asked where it was by those who were seating it.
 - **Second downloads.** In a large side each knocks at two doors. The eight whom the leader guides fetched from the other too, if its answer came first.
 - **Wishes.** Each door also copied the request to the leader's heir. A side's are now copied only if the leader is late.
+
+| What these gain, summed over a run | Before | After |
+| --- | --- | --- |
+| A crew of five, one cut off for 6 s, twelve seeds: knocks; slices and tests of width | 129; 198 | 200; 44 |
+| The same: all datagrams but voice | 827 | 741 |
+| The same: answers checked in the heal, by the enquiries alone | 4.2 | 3.5 |
+| 14 of 36 with their leader, four seeds: wishes; datagrams of downloads | 53; 187 | 22; 156 |
+| `split_33_27`, three seeds: datagrams of downloads | 673 | 632 |
+
+The other doors for a lone or restarted returner were not measured by themselves.
+
+## What is left
+
+- **A lone returner still waits 120 ms** if its drop is the newest view and an eighth of the call went with it. The exception for those who healed as they were dropped asks only whether any view has followed, and should ask how long ago that was.
+  The first test of this rule passed without it, which is how that was found.
+- **A view that seats seven of 50 is about 400 datagrams, and not 150.** Its proposal is five shards for each member, since each request and key package travels whole.
+  Naming an unchanged claim by its old seat would change the layout of a step.
+- **Three or four members summon a side that took the leader with it,** so each of it gets as many summonses.
+- **A side is on the air after 250 to 280 ms, against 160.** The summons is a round trip, and the certificate one trip.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use muster_lab::scenario::Scenario;
-use muster_lab::sim::{Incident, Options, Sim};
+use muster_lab::sim::{Options, Sim};
 
 /// The work of the heal, in a call of so many `members` from which `side` was cut off for a while.
 /// `steps` may do more.
@@ -68,11 +68,20 @@ fn a_side_whose_last_member_dies_at_the_heal_comes_without_it() {
 
 #[test]
 fn one_who_was_cut_off_alone_does_not_wait_for_a_side_that_went_at_the_same_time() {
-    let settings = "media = { talk = 'turns', talkers = 1, spurt_s = 1e4 }";
-    let mut call = Incident::with_settings(24, settings);
-    call.step("do = 'network', who = '0-23', delay_ms = 30").advance(5_000);
-    call.split(&["0-18", "19", "20-23"]).advance(5_000).split(&["0-19", "20-23"]);
-    let waited = call.within(1_000, |call| call.members(0).contains(&19));
-    // The next knock, its trip, the wait for others who are alone, and the vote's two trips.
-    assert!(waited.as_millis() < 40 + 30 + 35 + 60 + 15, "{waited:?}");
+    let text = "duration_s = 11
+        peers = 24
+        network = { delay_ms = 30 }
+        media = { talk = 'turns', talkers = 1, spurt_s = 1e4 }
+        call = [{ name = 'net', members = '0-23' }]
+        step = [
+            { at_s = 3, do = 'split', sides = ['0-18', '19', '20-23'] },
+            { at_s = 6, do = 'leave', who = 18 },
+            { at_s = 7, do = 'split', sides = ['0-19', '20-23'] },
+            { at_s = 9, do = 'heal' },
+        ]";
+    let scenario = Scenario::parse(text, Some(1)).unwrap();
+    let seats = Sim::new(scenario, Options::default()).run().check().new_seats;
+    let proposed_after = seats.iter().find(|it| it.peer == 19).unwrap().stages_ms[0];
+    // On the simulated clock: its next knock, that one's trip, and the wait for others who are alone.
+    assert!(proposed_after <= 50.0 + 30.0 + 35.0, "{proposed_after}");
 }
