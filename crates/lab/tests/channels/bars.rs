@@ -185,7 +185,8 @@ fn whoever_either_call_had_dropped_can_be_expelled_after_their_merge() {
     for (subject, voters) in [(2, &[0, 3, 4, 1][..]), (5, &[3, 0, 1])] {
         let device = site.device(subject);
         for &voter in voters {
-            site.advance(200).command(voter, |peer, now, id| peer.expel(now, id, device)).unwrap();
+            assert!(!bars(site.advance(1_000), 0, subject), "without the yes of {voter}");
+            site.command(voter, |peer, now, id| peer.expel(now, id, device)).unwrap();
         }
         site.within(1_000, |it| bars(it, 0, subject));
     }
