@@ -169,6 +169,11 @@ impl Room {
         self.datagrams.extend(knock.map(|datagram| (OUTSIDE + socket, datagram)));
     }
 
+    /// Has the next knock from outside leave whole, however many have gone unanswered.
+    pub fn change_outsider(&mut self) {
+        self.outsider = Links::new(self.dice.fork());
+    }
+
     /// A well-signed knock by a new incarnation of `peer`, without a ticket or a usable key package.
     pub fn application(&mut self, peer: usize, basis: ViewNumber) -> (Incarnation, Vec<u8>) {
         let Who { identity, name, kind, .. } = who(peer);
