@@ -50,7 +50,7 @@ fn a_returner_gets_one_reply_from_each_listener_and_searches_for_none() {
 
 #[test]
 fn a_cut_that_begins_at_a_heal_is_bridged_in_time_with_and_without_load() {
-    for (late_wakes, at_s) in [(0, 10.1), (0, 10.4), (30, 10.4), (30, 10.6)] {
+    for (late_wakes, at_s) in [(0, 10.1), (0, 10.4), (0, 10.6), (30, 10.4), (30, 10.6)] {
         let cut = format!("{{ at_s = {at_s}, do = 'split', sides = ['0-9', '10-19,21-23'] }}");
         let steps = format!("{}, {cut}", apart_until_ten("['0-20', '21-23']"));
         let report = play(24, TURNS, &steps, Options { late_wakes, ..Options::default() });
