@@ -52,7 +52,7 @@ That shows the machine and not the change: the two worst runs played under 98% o
 ## What failed
 
 - **Holding trains back while six probes are under way,** at the start of a talk. It took the heal's probes from 352 to 273 in a hundred crews, and from 442 to 456 in calls of 50. So **a heal's timing probes are not reduced:** a returner who begins to talk still spends about 17, to find a thin uplink within its first words. [The patch](trains-under-way.patch) has that form.
-- **No trains among control either,** once room is shown. `first_word` then broke `time` on 3 seeds of 16, against none.
+- **No trains among control either,** once room is shown. `first_word` then broke `time` on 3 seeds of 16, against none. That may have been chance: on 48 more, the parent and the landed form both break it on the same 6. It was left out because it gained nothing that I measured.
 - **A second bundle in a late wake,** for a frame that follows the one taken for the newest. Jitter reordered the two, which doubled the reports at 60 ms and added 5% of datagrams.
 
 ## The processor's time
