@@ -17,7 +17,9 @@ The rows with 200 seeds or more are from longer runs.
 | `a_call_closes_though_its_members_meet_only_somebody_who_waits_for_a_seat` | 9 of 64 | Mended, see below |
 | `channel_collapse_halow` | 1 of 8 | A wait of 10.8 s on a full radio |
 | `narrow_after_a_queue` | 1 of 23 | A gap of 540 ms |
-| `limit_with_no_queue` | 2 of 61 | A missed bound |
+| `limit_with_no_queue` | 14 of 200 | The turn passes to a second talker, who must find the limit too. The seed decides that, and no timing |
+| `three_regroups_merge_though_one_has_expelled_the_dead`, which plays 150 | 6 of 600 | Mended, see below |
+| `nobody_repeats_for_a_listener_who_has_missed_only_the_end_of_a_talk`, which plays one | 7 of 24 | Mended, see below |
 | `lab_dropped_follow_a_closing` | 11 of 600 | [A bridge that is found late](bugs/false-cap-at-the-only-bridge.md) |
 | `hidden_from_each_talker` | 4 of 200 | The same, or that its mark does not show |
 | `farthest_hidden_site` | 3 of 200 | The same, for up to 1.3 s |
@@ -30,6 +32,7 @@ No test failed on safety. A test plays nine seeds, so one that fails on 3% is re
 
 - [The chain of handovers](a-stay-changes-in-place.md) in `six_regroups_at_once`.
 - [The leader's old address](bugs/leaders-old-address-spent-the-one-word.md), which failed the test of `stuck` above.
+- [A mover's closed voucher](bugs/mover-kept-a-closed-voucher.md), and [a bridge for a talk that had ended](bugs/bridge-for-a-talk-that-had-ended.md). The survey had missed both: it gave the one too few seeds, and played no test that takes no `MUSTER_SEEDS`.
 
 ## What was tried in vain
 
