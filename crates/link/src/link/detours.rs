@@ -133,15 +133,14 @@ impl Link {
         }
     }
 
-    /// Notes an offer. If they keep coming while we hear the peer, the cut is one way, and most who
+    /// Notes an offer. If they keep coming, the cut is likely one way, and most who
     /// offer do not hear us either. The quickest is then the same in every round, so each must be tried.
     fn are_offers_blind(&mut self, now: Time, common: &Common) -> bool {
         let since = self.offered.filter(|it| now - it.1 < 8 * STALL).map_or(now, |it| it.0);
         self.offered = Some((since, now));
         let has_way = self.paths.relay().is_some() && self.paths.is_relay_proven;
-        let is_one_way = !has_way && self.seen_directly_at > since;
         let is_cheap = common.uplink.links <= FEW && common.has_room(now);
-        is_one_way && is_cheap && now - since > self.round_trip(common).timeout()
+        !has_way && is_cheap && now - since > self.round_trip(common).timeout()
     }
 
     /// We have lost the peer, and the member in `bridge` says that it has heard it since.
