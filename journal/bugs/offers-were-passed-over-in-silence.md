@@ -18,6 +18,6 @@ Area: transport. Status: partly fixed.
 
 Three against none could be chance. On slow links nothing is gained, and that stays a known issue.
 
-**Test.** That test, which failed on its seed 6 without the fix.
+**Test.** There is no directed one. Another change dealt seed 6 away before the fix could be tried on it, so the table is all the evidence.
 
 **Cost.** In a small call, one challenge for each offer from the second round of a search that has found no way. It was not compared on the seeds of the fault search.
