@@ -273,6 +273,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A radio that stayed full came to look empty](full-radio-looks-empty.md) | partly fixed |
 | [A listener in direct reach was left to an envoy that had gone](late-envoy-was-left-to-a-failed-one.md) | partly fixed |
 | [Two who moved together lost each other for over 500 ms](movers-lose-each-other.md) | partly fixed |
+| [A silent member passed over the one offer that led anywhere](offers-were-passed-over-in-silence.md) | partly fixed |
 | [A silent member behind a one-way cut was dropped](only-the-first-offer-was-tried.md) | partly fixed |
 | [A path that failed while nobody talked cost the start of the next press](path-that-fails-in-a-silence.md) | partly fixed |
 | [Random loss was taken for an overflowing uplink](random-loss-taken-for-an-overflow.md) | partly fixed |
