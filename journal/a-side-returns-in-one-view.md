@@ -88,6 +88,17 @@ Four kinds of datagram were waste.
 
 The other doors for a lone or restarted returner were not measured by themselves.
 
+| On the air: p50, p90, p99, ms | Before | After |
+| --- | --- | --- |
+| The fleet's proxy, six seeds, for these mends. Three of them had been traced | 215, 300, 499 | 213, 291, 474 |
+| A hundred crews, two seeds, likewise | 205, 245, 276 | 202, 249, 282 |
+| 22 s of `busy_call`, six seeds, likewise | 151, 182, 211 | 151, 182, 221 |
+| The same on twelve more | 152, 190, 246 | 151, 187, 248 |
+| The same on six, for the side's one view | 153, 186, 234 | 153, 190, 243 |
+
+So they show in counts, and hardly in time. The p99 of `busy_call` is 2 to 10 ms higher in all three, where two sets of seeds differ by 35.
+On 150 fresh seeds of the search none failed before. None did with the first of these mends, and one broke `time` with all of them and with other work, on a radio with a cap. That one is not traced.
+
 ## What is left
 
 - **A lone returner still waits 120 ms** if its drop is the newest view and an eighth of the call went with it. The exception for those who healed as they were dropped asks only whether any view has followed, and should ask how long ago that was.
