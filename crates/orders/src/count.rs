@@ -75,24 +75,23 @@ impl Count {
             let sheet = channel.and_then(|it| sheets.get(&Some(it.clone())));
             // A team that the order names is not made complete by being broken up.
             let is_named = !to.is_empty();
-            let has_acknowledged =
-                |who| best.get(who).is_some_and(|it| it.1 == Answer::Acknowledged);
-            let is_alone =
-                !belong.iter().any(|it| may_answer(&it)) && !former.iter().any(has_acknowledged);
-            let is_broken_up = is_named && (belong.is_empty() || is_alone);
+            let lines = || sheet.into_iter().flat_map(|it| &it.lines);
+            let has_mate = belong.contains(&sender)
+                && lines().any(|it| *it.0 != sender && it.1.answer == Answer::Acknowledged);
+            let is_broken_up = is_named && !has_mate && !belong.iter().any(|it| may_answer(&it));
             let belong = if is_broken_up { &(belong | former) } else { belong };
             // Whoever has been taken off is let off, unless the order waits for them.
             let is_owed = |who: &&Who| {
                 !former.contains(who) || best.get(who).is_some_and(|it| it.1 == Answer::Has)
             };
-            let lines = sheet.into_iter().flat_map(|it| it.lines.keys());
             // Until its call has reported, whoever may be in that could have guests beside them.
             let has_answered = |who: &&Who| {
                 let is_done =
                     best.get(who).is_some_and(|it| !matches!(it.1, Answer::Lacks | Answer::Has));
                 outside.contains(who) || is_done && (sheet.is_some() || channel.is_none())
             };
-            let seen = lines.filter(is_owed).chain(belong.iter().filter(has_answered));
+            let seen =
+                lines().map(|it| it.0).filter(is_owed).chain(belong.iter().filter(has_answered));
             let seen = BTreeMap::from_iter(seen.filter_map(|who| Some((*who, *best.get(who)?))));
             let people = seen.iter().filter(|it| it.1.1 != Answer::Unattended);
             let mut people = Vec::from_iter(people.map(|(who, it)| (*who, it.0.clone(), it.1)));

@@ -130,6 +130,23 @@ fn a_sender_whose_teammates_are_moved_before_they_get_it_does_not_complete_its_t
 }
 
 #[test]
+fn somebody_who_had_left_a_team_before_the_order_does_not_complete_it() {
+    let office = Office::new(&format!("{HEAD}Dan,N1,MED;LOG,\n"));
+    let [dee, dan] = ["D1", "N1"].map(|it| office.member(it));
+    let (_post, [mut dans]) = start(&dee, [&dan]);
+    dee.ask(&["assign", "MED", "N1", "--off"]);
+    dans.until("plan", |it| it["plan"] == "reassigned");
+    eventually(|| (!dee.words(&["status"]).contains("Dan")).then_some(()));
+    dee.ask(&["order", "Go", "--to", "MED", "--to", "LOG"]);
+    acknowledge(&dan, &mut dans);
+    count(&dee, |it| it["acknowledged"] == 2);
+    dee.ask(&["assign", "DIV", "A1", "--only"]);
+    // A later order's count is made after this one's.
+    dee.ask(&["order", "Stay", "--to", "DIV"]);
+    assert_eq!(dee.ask(&["order"])["orders"][0]["count"]["complete"], false);
+}
+
+#[test]
 fn a_named_team_that_has_only_a_recorder_is_complete_once_that_has_the_order() {
     let office = Office::new(&format!("{HEAD}Rec,R1,REP,\n"));
     let [dee, rec] = ["D1", "R1"].map(|it| office.member(it));

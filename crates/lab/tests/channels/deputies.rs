@@ -2,7 +2,8 @@
 
 use muster_lab::search::deputies::play;
 use muster_lab::sim::{Incident, Options};
-use muster_node::{Act, Placing, PlanEdit, Sabotage};
+use muster_node::{Act, Newcomer, Placing, PlanEdit, Sabotage};
+use muster_session::report::Report;
 use muster_session::session::{ControlRequest, NoteRequest};
 
 use crate::seeds::for_seeds;
@@ -413,6 +414,26 @@ fn somebody_whom_two_deputies_have_moved_while_apart_is_on_a_channel() {
     muster_known::issue("Two deputies apart can leave somebody on no channel", "on none", || {
         assert!(is_on_one, "it is on none");
     });
+}
+
+#[test]
+fn a_vouch_is_told_its_own_outcome_however_soon_the_next_follows() {
+    let mut site = Incident::by_hand_with(4, "seed = 1\nnetwork.delay_ms = 2");
+    site.issue_cards("0-1", &[MED]).commission("0", &[]).show_lan("0-1", 0);
+    gather(&mut site, "0-1");
+    site.split(&["0-1,3", "2"]);
+    let [gone, live] = [2, 3].map(|peer| {
+        let code = site.operate(peer, |it, _| it.await_deputy()).text();
+        let (name, on) = (format!("W{peer}").parse().unwrap(), vec![MED.parse().unwrap()]);
+        PlanEdit::Enrol(Newcomer { code, name, callsign: None, on })
+    });
+    let first = site.ask(0, ControlRequest::Plan(gone)).unwrap();
+    // Reviews are then out of step with the offer's end.
+    site.advance(7_013).edit(0, PlanEdit::Revoke("K1".into()));
+    while !site.advance(1).edit(0, live.clone()) {}
+    site.advance(SOON);
+    assert!(site.peer(3).unwrap().offered_card().is_some());
+    assert!(matches!(&*first.try_recv().unwrap(), Report::Error(_)));
 }
 
 #[test]

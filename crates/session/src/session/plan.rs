@@ -60,6 +60,8 @@ impl Session {
         let refused = |why| Reason::NotPossible.because(why);
         cx.peer.desk().map_err(refused)?;
         self.refuse_if_out(cx)?;
+        // The peer keeps only the last offer's outcome.
+        self.review_plan(cx);
         let before = cx.peer.plan().to_plan();
         let acts = cx.peer.change_plan(cx.now, edit).map_err(refused)?;
         let before = before.read(cx.peer.notices());
