@@ -548,6 +548,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Two offices that wrote one file lost a revocation](two-offices-lost-a-revocation.md) | fixed |
 | [Card holders were called guests](unchecked-called-guest.md) | fixed |
 | [A status that could not be read gave a card](unread-status-gave-a-card.md) | fixed |
+| [`vouch` answered with the outcome of the next one](vouch-took-the-next-outcome.md) | fixed |
 | [`walk-in` shows no code the next morning](walk-in-shows-no-code.md) | fixed |
 | [A watch outlived its right](watch-outlives-its-right.md) | fixed |
 | [A recorder follows a move, and a closing undoes a leave](who-follows-a-move.md) | fixed |
