@@ -11,7 +11,7 @@ A model that wrote none of the code read the changes for speed as an enemy would
 | [A replayed knock held every leave and drop](bugs/a-replayed-knock-holds-a-view.md) | Run. In a call of 20 a leave took 25 ms beside a plain replay, and was not proposed in 10 s once the voucher varied | Fixed, with a test that plays it |
 | A forged summons that named an unknown leader sent the next knocks to its own source | Read | Fixed |
 | A dropped companion could hand over a made-up key for the newest view, which pushed out a good one. That cost only time | Read | Fixed: it must come from a member |
-| To speak before a wake's tasks helps only synthetic voice, as in the lab. A real microphone's frames are tasks | Read | **Open.** No gain may be counted for it |
+| To speak before a wake's tasks helps only synthetic voice, as in the lab. A real microphone's frames are tasks | Read | Taken back |
 | The checker of texts excuses more than the product needs | Run, below | **Open** |
 
 My first try at the replay ended after 400 ms, and seemed to show a bound. That was the test's own outsider, who began to slice its knocks as an honest peer would.

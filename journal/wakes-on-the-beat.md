@@ -57,7 +57,7 @@ A log of each wake's phases, in the 33/27 heal on six cores. These are the means
 | Tasks: a finished write, and the vote's work after it | 44 | 3.5 |
 
 **The wrong guess was that voice waits behind the reading of control.** That is short, and must come first, or the links would judge a silence by what lies unread.
-A process that has slept gets its core at once. It waits only once it has used its share, in the middle of a wake. So the application's timer now runs before the tasks.
+A process that has slept gets its core at once. It waits only once it has used its share, in the middle of a wake. So [the application's timer was run before the tasks](speak-before-the-tasks.patch).
 
 | Four pairs of runs, in turn | Tasks first | Timer first |
 | --- | --- | --- |
@@ -65,7 +65,7 @@ A process that has slept gets its core at once. It waits only once it has used i
 | Over 20 ms late | 140, 74, 125, 605 | 161, 144, 157, 116 |
 | Longest gap, ms | 80, 120, 100, 460 | 80, 120, 100, 160 |
 
-One bad run makes most of that difference, so **no gain is proven.** A real microphone's frames are tasks themselves, and keep their place in that queue.
+One bad run makes most of that difference, so **no gain is proven.** A real microphone's frames are tasks themselves, and keep their place in that queue. It would help only the lab's speakers, so it was taken back.
 
 ## What failed
 

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use muster_node::{Action, App, Context, Handle, Home, Node, Time};
+use muster_node::{Action, App, Context, Home, Node};
 
 #[derive(Default)]
 struct Events(usize);
@@ -28,42 +28,9 @@ fn the_events_of_one_command_come_before_the_next_command() {
     assert!(told.recv().unwrap() > 0);
 }
 
-/// Once it has a handle, its timer is due twice. The first time it posts a task.
-struct Microphone {
-    handle: Option<Handle<Self>>,
-    ticks: usize,
-    tell: mpsc::Sender<usize>,
-}
-
-impl App for Microphone {
-    fn handle_action(&mut self, _: &mut Context, _: Action) {}
-
-    fn poll_timeout(&self) -> Option<Time> {
-        (self.handle.is_some() && self.ticks < 2).then(Time::default)
-    }
-
-    fn handle_timeout(&mut self, _: &mut Context) {
-        self.ticks += 1;
-        if let Some(handle) = self.handle.as_ref().filter(|_| self.ticks == 1) {
-            handle.post(|it, _| it.tell.send(it.ticks).unwrap());
-        }
-    }
-}
-
-#[test]
-fn a_timer_that_is_due_goes_before_the_tasks_of_its_wake() {
-    let (folder, (tell, told)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-    let (home, app) =
-        (Home::open(folder.path()).unwrap(), Microphone { handle: None, ticks: 0, tell });
-    let node = Node::start(home, "Ann".parse().unwrap(), "127.0.0.1:0".parse().ok(), app).unwrap();
-    let handle = node.handle().clone();
-    node.handle().post(|it, _| it.handle = Some(handle));
-    assert_eq!(told.recv(), Ok(2));
-}
-
 #[test]
 fn with_stints_the_vote_waits_until_the_frames_have_been_given_out() {
-    use muster_node::{Action, Config, Frame, Identity, Kind, Peer, Random};
+    use muster_node::{Action, Config, Frame, Identity, Kind, Peer, Random, Time};
 
     let saves_in_each_round = |has_stints: bool| {
         let mut peer = Peer::new(Config {
