@@ -219,3 +219,8 @@ A device in the field has its own. The lever that is left is fewer packets and s
 
 **Not traced:** four of the six runs, two of each build, had a wait of 41 to 43 s. Where we looked, the seat was saved within 0.7 s, and the last phase ended only near the run's end, when everybody speaks in turn.
 So it may be the measure's: a member who is silent cannot show that it is heard. We did not show that.
+
+## The fourth table
+
+The question for the same eighty hosts: with a heal that costs a third of what it did, does the whole fleet keep promise 5, and where does its time go now? One machine holds only a fortieth of it at the hosts' load, and there the old build mostly keeps that promise too.
+Sixty hosts broke `time` from load alone, and the earlier tables have eighty, so fewer would answer another question. Both builds have [the mended measure](bugs/returner-told-to-stop-talking.md), and take turns.
