@@ -309,4 +309,4 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 
 ## Code that was not taken
 
-Each is against the code of its day: [a-bridge-comes-back](a-bridge-comes-back.patch), [a-false-cap-at-the-only-bridge](a-false-cap-at-the-only-bridge.patch), [a-full-backhaul](a-full-backhaul.patch), [a-returners-air](a-returners-air.patch), [a-site-that-answers](a-site-that-answers.patch), [acks-ride](acks-ride.patch), [always-bundles](always-bundles.patch), [borrow-next-door](borrow-next-door.patch), [disk-proves-no-stay](disk-proves-no-stay.patch), [downloads-by-site](downloads-by-site.patch), [flooded-backhaul](flooded-backhaul.patch), [huge-pages](huge-pages.patch), [inherited-ticket](inherited-ticket.patch), [judging-the-faster-heal](judging-the-faster-heal.patch), [keys-at-the-heal](keys-at-the-heal.patch), [lasting-survey](lasting-survey.patch), [late-proposals](late-proposals.patch), [log-of-the-heal](log-of-the-heal.patch), [making-way](making-way.patch), [merging-with-less](merging-with-less.patch), [mute-after-a-queue](mute-after-a-queue.patch), [notes-always-slow](notes-always-slow.patch), [outgrown-delays](outgrown-delays.patch), [policer-by-pulses](policer-by-pulses.patch), [races-found-by-lag](races-found-by-lag.patch), [regroup-always-founds](regroup-always-founds.patch), [signs-of-a-queue](signs-of-a-queue.patch), [slow-site](slow-site.patch), [slower-growth](slower-growth.patch), [spin-between-branches](spin-between-branches.patch), [stale-way](stale-way.patch), [the-slowest-joins-tests](the-slowest-joins-tests.patch), [the-wait-for-a-copy](the-wait-for-a-copy.patch), [thin](thin.patch), [trains-under-way](trains-under-way.patch), [what-pairs-cost](what-pairs-cost.patch), [who-had-a-seat](who-had-a-seat.patch).
+Each is against the code of its day: [a-bridge-comes-back](a-bridge-comes-back.patch), [a-false-cap-at-the-only-bridge](a-false-cap-at-the-only-bridge.patch), [a-full-backhaul](a-full-backhaul.patch), [a-returners-air](a-returners-air.patch), [a-site-that-answers](a-site-that-answers.patch), [acks-ride](acks-ride.patch), [always-bundles](always-bundles.patch), [borrow-next-door](borrow-next-door.patch), [disk-proves-no-stay](disk-proves-no-stay.patch), [downloads-by-site](downloads-by-site.patch), [flooded-backhaul](flooded-backhaul.patch), [huge-pages](huge-pages.patch), [inherited-ticket](inherited-ticket.patch), [judging-the-faster-heal](judging-the-faster-heal.patch), [keys-at-the-heal](keys-at-the-heal.patch), [lasting-survey](lasting-survey.patch), [late-proposals](late-proposals.patch), [log-of-the-heal](log-of-the-heal.patch), [making-way](making-way.patch), [merging-with-less](merging-with-less.patch), [mute-after-a-queue](mute-after-a-queue.patch), [notes-always-slow](notes-always-slow.patch), [outgrown-delays](outgrown-delays.patch), [policer-by-pulses](policer-by-pulses.patch), [races-found-by-lag](races-found-by-lag.patch), [regroup-always-founds](regroup-always-founds.patch), [signs-of-a-queue](signs-of-a-queue.patch), [slow-site](slow-site.patch), [slower-growth](slower-growth.patch), [speak-before-the-tasks](speak-before-the-tasks.patch), [spin-between-branches](spin-between-branches.patch), [stale-way](stale-way.patch), [the-slowest-joins-tests](the-slowest-joins-tests.patch), [the-wait-for-a-copy](the-wait-for-a-copy.patch), [thin](thin.patch), [trains-under-way](trains-under-way.patch), [what-pairs-cost](what-pairs-cost.patch), [who-had-a-seat](who-had-a-seat.patch).
