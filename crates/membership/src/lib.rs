@@ -63,7 +63,7 @@ pub use neighbours::Neighbours;
 pub use output::*;
 pub use own_book::OwnStay;
 use presence::Standing;
-pub use record::{ChannelBars, Memento, Place, Remembered};
+pub use record::{ChannelBars, KeptNo, Memento, Place, Remembered};
 pub use stint::Stint;
 pub use telling::TELL_BY;
 pub use ticket::{Ticket, TicketError};

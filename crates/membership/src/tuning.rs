@@ -81,6 +81,8 @@ pub const LEAVE_FOR: Duration = ms(2 * 3_600_000);
 pub const POLL_LIFE: Duration = ms(300_000);
 /// For how long after somebody has dropped out a new question is put to them too.
 pub const AWAITED_FOR: Duration = ms(30_000);
+/// Views that come this shortly before the one that takes our seat are taken for old news too.
+pub const CAUGHT_UP_WITHIN: Duration = ms(1_000);
 /// How often a member repeats its answer, for those who missed it or came later.
 pub const POLL_REPEAT: Duration = ms(1_500);
 

@@ -14,7 +14,7 @@ use crate::message::Message;
 use crate::polls::{Asking, Occasion, Opinion, PollNews, Sending, is_done};
 use crate::presence::{Reach, has_quorum};
 use crate::tuning::{FEW, POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
-use crate::{Event, MAX_MEMBERS, Motion, Seat, View, ViewNumber};
+use crate::{Event, MAX_MEMBERS, Memento, Motion, Seat, View, ViewNumber};
 
 /// What a member says of a question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +63,7 @@ impl Membership {
     ) {
         let (id, admits) = (question.id, question.motion == Motion::Admit);
         self.follow_seat(view);
+        self.recall_noes(now);
         match word {
             PollWord::Knocks => {
                 if admits && self.polls.open(now, question) {
@@ -331,11 +332,25 @@ impl Membership {
         self.shelve(unsure);
     }
 
+    /// What the device must keep of the people's noes, if this record goes and no other takes them over.
+    pub fn noes_to_keep(&self, now: Time) -> impl Iterator<Item = (DeviceId, Memento)> {
+        self.polls.noes_to_keep(now)
+    }
+
+    /// See [`crate::polls::Polls::recall_noes`].
+    fn recall_noes(&mut self, now: Time) {
+        let kept = self.remembered(|it| &it.noes).to_vec();
+        for (giver, memento) in self.polls.recall_noes(now, &kept) {
+            self.remember(giver, memento);
+        }
+    }
+
     pub(super) fn update_polls(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let mut polls = std::mem::take(&mut self.polls);
         polls.strike_yeses(|member| self.has_no_say(member));
         self.polls = polls;
         self.follow_seat(view);
+        self.recall_noes(now);
         let seats = self.presence.seats();
         // A few yeses may be a majority of a past view. Whoever is stranded cannot tell, and may regroup.
         let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);

@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_base::{DeviceId, Time};
 use muster_book::Whereabouts;
+use muster_consensus::Question;
 
 use crate::View;
-use crate::tuning::AWAITED_FOR;
+use crate::tuning::{AWAITED_FOR, CAUGHT_UP_WITHIN};
 
 #[derive(Default)]
 pub(super) struct Absences {
@@ -16,6 +17,8 @@ pub(super) struct Absences {
     began_at: BTreeMap<DeviceId, Time>,
     /// Those of them whom a question in the newest view awaits.
     awaited: Vec<DeviceId>,
+    /// Those of them whose drop we read only as we caught up on our own, so that it may be of any age.
+    unseen: BTreeSet<DeviceId>,
     /// When a view first showed us each as missing.
     found_at: BTreeMap<DeviceId, Time>,
     /// Whom we know from the branch that we come from, with no doubt of when they went.
@@ -27,7 +30,17 @@ pub(super) struct Absences {
 impl Absences {
     /// Notes that these `devices` have had a seat until `now`.
     pub fn begin(&mut self, now: Time, devices: impl Iterator<Item = DeviceId>) {
-        self.began_at.extend(devices.map(|it| (it, now)));
+        for device in devices {
+            self.began_at.insert(device, now);
+            self.unseen.remove(&device);
+        }
+    }
+
+    /// Notes that we have lost our seat by `view`. The drops that came with that news are as old as it is.
+    /// Only those that the view lists are doubted, since only those can be timed by others.
+    pub fn catch_up(&mut self, now: Time, view: &View) {
+        let just_read = self.began_at.iter().filter(|(_, at)| now - **at < CAUGHT_UP_WITHIN);
+        self.unseen.extend(just_read.map(|it| *it.0).filter(|it| sat_in(view, it)));
     }
 
     /// Notes whom `view` misses, and our `last` one did not.
@@ -53,6 +66,7 @@ impl Absences {
     /// A rump does not await those whom it has left behind, since what it decides does not bind them.
     pub fn follow(&mut self, view: &View) {
         self.began_at.retain(|it, _| whereabouts(view, it) == Whereabouts::Away);
+        self.unseen.retain(|it| self.began_at.contains_key(it));
         self.found_at.retain(|it, _| !self.began_at.contains_key(it) && view.seat(it).is_none());
         let counts = |it: &&DeviceId| view.course.rump.lacks == 0 || sat_in(view, it);
         self.awaited = self.began_at.keys().filter(counts).copied().collect();
@@ -74,12 +88,20 @@ impl Absences {
         }
     }
 
-    pub fn awaited(&self) -> &[DeviceId] {
-        &self.awaited
+    /// Whom `question` awaits for good. One that upholds a bar has no untimed, so it awaits the unseen too.
+    pub fn awaited(&self, question: &Question) -> impl Iterator<Item = DeviceId> + use<'_> {
+        let upholds = question.upholds();
+        self.awaited.iter().copied().filter(move |it| upholds || !self.unseen.contains(it))
     }
 
-    pub fn untimed(&self) -> &[DeviceId] {
-        &self.untimed
+    /// Whom a question of the people awaits until somebody has timed them.
+    pub fn untimed(&self) -> impl Iterator<Item = &DeviceId> {
+        self.untimed.iter().chain(self.awaited.iter().filter(|it| self.unseen.contains(it)))
+    }
+
+    /// Whether any are untimed, besides those whom a record names.
+    pub fn has_untimed(&self) -> bool {
+        !self.untimed.is_empty()
     }
 
     /// All whom we know to have lately dropped out. A record keeps them.

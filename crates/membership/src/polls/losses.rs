@@ -56,6 +56,10 @@ impl Losses {
         self.noes.keys()
     }
 
+    pub fn timed_noes(&self) -> impl Iterator<Item = ((DeviceId, DeviceId), Time)> {
+        self.noes.iter().map(|(no, at)| (*no, *at))
+    }
+
     /// When `vote` was lost, if it was.
     pub fn find(&self, vote: (PollId, Occasion)) -> Option<Option<Time>> {
         self.votes.iter().find(|it| it.0 == vote).map(|it| it.1)

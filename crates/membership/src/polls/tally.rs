@@ -192,12 +192,12 @@ impl PollTally {
 
     /// Notes who is asked in `view`, and who is `awaited` there. Devices put their own questions again
     /// and again, so those await nobody else but the noes.
-    pub fn follow(&mut self, view: &View, awaited: &[DeviceId]) {
+    pub fn follow(&mut self, view: &View, awaited: impl Iterator<Item = DeviceId>) {
         let electorate = &mut self.asking.electorate;
         if self.question.upholds() {
             electorate.asked.clear();
         }
-        let members = view.seats.iter().map(|it| it.device).chain(awaited.iter().copied());
+        let members = view.seats.iter().map(|it| it.device).chain(awaited);
         electorate.follow(members, |it| whereabouts(view, it));
         self.most_asked = self.most_asked.max(self.asked(view).count());
         let asked = view.seats.iter().filter(|seat| seat.device != self.question.subject);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_base::{BranchId, DeviceId, Name};
+use muster_base::{BranchId, DeviceId, Name, Time};
 use muster_book::{Comer, DevicePrint, Reader, TicketPrint, Trust};
 use muster_consensus::Print;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,19 @@ pub struct Remembered {
     pub watched: Vec<TicketPrint>,
     /// The branches that this device has left, each with the last view that it had there.
     pub left: Vec<(BranchId, ViewNumber, Print)>,
+    /// The noes that it knew of as it hung up, until they lapse.
+    pub noes: Vec<KeptNo>,
+}
+
+/// A no to an expulsion, whose giver counts in the next question about that.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct KeptNo {
+    /// Whom the vote was about.
+    pub subject: DeviceId,
+    /// Who said no.
+    pub giver: DeviceId,
+    /// When its time began, unless that was in an earlier run.
+    pub at: Option<Time>,
 }
 
 impl Remembered {
@@ -129,6 +142,10 @@ pub enum Memento {
     Watched(TicketPrint, bool),
     /// This device has given out the ticket.
     Given,
+    /// It has said no to expelling this device. See [`KeptNo::at`] for the time, which is not saved.
+    SaidNo(DeviceId, #[serde(skip)] Option<Time>),
+    /// That no counts no longer.
+    NoHasLapsed(DeviceId),
 }
 
 impl Memento {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_base::{BranchId, DeviceId, Time};
-use muster_membership::{Ending, Membership, Memento, Motion, Name, View};
+use muster_membership::{Ending, KeptNo, Membership, Memento, Motion, Name, View};
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Branch, Call, Kept, Peer};
@@ -71,7 +71,9 @@ impl Peer {
             let missed = self.missed(now, branch).flat_map(|(device, name)| {
                 first.clone().into_iter().chain([Memento::Missed(name)]).map(move |it| (device, it))
             });
-            let partings = branch.membership.partings(self.going_on(branch));
+            let next = self.going_on(branch);
+            let noes = branch.membership.noes_to_keep(now).filter(|_| next.is_none());
+            let partings = branch.membership.partings(next).into_iter().chain(noes);
             (
                 branch.membership.family(),
                 Vec::from_iter(missed.chain(partings).chain(branch.membership.given())),
@@ -200,7 +202,12 @@ impl Peer {
     fn apply_bar(&mut self, Bar { gate, device, memento }: &Bar) -> bool {
         let nothing = Default::default();
         let held = self.bars.get(gate).unwrap_or(&nothing);
+        let is_no = |it: &KeptNo, subject: &DeviceId| (it.subject, it.giver) == (*subject, *device);
         let is_known = match memento {
+            Memento::SaidNo(subject, at) => {
+                held.noes.iter().any(|it| is_no(it, subject) && it.at >= *at)
+            }
+            Memento::NoHasLapsed(subject) => !held.noes.iter().any(|it| is_no(it, subject)),
             Memento::Barred => held.barred.contains(device) && !held.hearsay.contains(device),
             Memento::Lifted => !held.barred.contains(device),
             Memento::Hearsay => held.barred.contains(device),
@@ -247,6 +254,11 @@ impl Peer {
                 held.given.retain(|it| !held.trust.has_cancelled(it.into()));
             }
             Memento::Given => add(&mut held.given, *device),
+            Memento::SaidNo(subject, at) => {
+                held.noes.retain(|it| !is_no(it, subject));
+                add(&mut held.noes, KeptNo { subject: *subject, giver: *device, at: *at });
+            }
+            Memento::NoHasLapsed(subject) => held.noes.retain(|it| !is_no(it, subject)),
             Memento::Spares(spared, no_longer) => {
                 held.has_spared = true;
                 spared.iter().for_each(|it| held.trust.set_spared(*it, true));

@@ -111,3 +111,47 @@ fn the_winners_of_a_merge_cannot_outrun_the_movers() {
         assert_eq!(is_barred(&mut call, 0), carries);
     }
 }
+
+/// The yeses hang up one at a time, and their records go. Only the subject has stayed throughout.
+#[test]
+fn the_yeses_do_not_forget_the_noes_by_hanging_up() {
+    for restarts in [false, true] {
+        let mut call = call_of(5, 5);
+        let ticket = call.advance(1_000).invite(4);
+        move_to_expel(call.fall_silent(), 0, 4);
+        call.vote("1", true).vote("2,3", false).advance(1_000);
+        [2, 3].into_iter().for_each(|no| call.command(no, Peer::leave).unwrap());
+        for (yes, name) in [(0, "0"), (1, "1")] {
+            call.advance(2_000).command(yes, Peer::leave).unwrap();
+            call.advance(2_000);
+            if restarts {
+                call.restart(name, "intact").advance(500);
+            }
+            call.join(name, &ticket).within(10_000, |call| call.members(yes) == [0, 1, 4]);
+        }
+        expel_at_once(call.advance(1_000), &[0, 1], 4).advance(5_000);
+        assert!(!is_barred(&mut call, 0), "two of five have expelled");
+        assert_eq!(polls(&mut call, 0)[0].needed, 3);
+        expel_at_once(call.advance(301_000), &[0, 1], 4).within(2_000, |call| is_barred(call, 0));
+    }
+}
+
+/// Peers 4 to 6 go out of range together, and peer 4 is back this long `after` that.
+fn after_a_straggler(after: u64) -> Incident {
+    let mut call = call_of(7, 7);
+    call.split(&["0-3", "4", "5,6"]).becomes_call_of("0-3", 5_000).make("5,6", "kill");
+    call.advance(after).heal().becomes_call_of("0-4", 15_000).advance(1_000);
+    call
+}
+
+#[test]
+fn a_returner_awaits_those_who_went_with_it_only_if_that_was_lately() {
+    for (after, carries) in [(3_000, false), (40_000, true)] {
+        for paused in [None, Some("2")] {
+            let mut call = after_a_straggler(after);
+            paused.inspect(|it| _ = call.make(it, "pause"));
+            expel_at_once(&mut call, &[4, 0, 1], 3).advance(5_000);
+            assert_eq!(is_barred(&mut call, 0), carries, "{after} ms after the drop");
+        }
+    }
+}
