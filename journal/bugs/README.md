@@ -58,8 +58,10 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A recovery forgot who had said no to the last question](recovery-forgot-the-last-noes.md) | fixed |
 | [Asking again and again kept a leaver from its seat in a frozen call](rejoin-put-off.md) | fixed |
 | [A peer that took back a hang-up could spin for ever](rejoiner-signed-for-ever.md) | fixed |
+| [Yeses who hung up and rejoined forgot the noes](rejoining-forgot-the-noes.md) | fixed |
 | [One restart made a vote wait for the long dead](restart-awaited-the-long-dead.md) | fixed |
 | [Restarts and outages decided votes](restarts-and-outages-decided-votes.md) | fixed |
+| [A returner made everybody await those who had dropped out with it](returner-awaited-the-long-dead.md) | fixed |
 | [Somebody who heard the leader only through a third waited to rejoin](returner-deaf-to-the-leader.md) | fixed |
 | [Somebody who hung up and asked again threw away a seat that the call counted on](returner-threw-its-seat-away.md) | fixed |
 | [Three returners expelled with three yeses of six](returners-did-not-await-the-dropped.md) | fixed |
