@@ -282,6 +282,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Who stays stuck with guests and revocations](stuck-with-guests.md) | measured |
 | [What a tester found in orders, deputies and the board](testers-of-orders-and-deputies.md) | measured |
 | [What a tester found in 0.8.0](testers-of-the-eighth-release.md) | measured |
+| [What testers found in the faster heal, and the fixes beside it](testers-of-the-faster-heal.md) | measured |
 | [What testers left open in 0.5.0](testers-of-the-fifth-release.md) | measured |
 | [What testers found in 0.8.0, and in the fixes of 0.9.0](testers-of-the-ninth-release.md) | measured |
 | [What testers left open in 0.7.0](testers-of-the-seventh-release.md) | measured |

@@ -9,6 +9,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [One deaf member has the rest depose their leader for good](deaf-member-keeps-views-coming.md) | open |
 | [A shift that hung up in the order in which it came froze the call](shift-hangs-up-in-order.md) | partly fixed |
 | [A regroup or a merge made fewer yeses do, or lost them](a-move-made-fewer-yeses-do.md) | fixed |
 | [A replayed knock holds a view](a-replayed-knock-holds-a-view.md) | fixed |
@@ -167,6 +168,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [A lapsed walk-in hears for a moment](lapsed-walk-in-hears-a-moment.md) | open |
+| [A guest who comes late lets the excluded back in](late-guest-lets-the-excluded-in.md) | open |
 | [Two deputies apart leave somebody on no channel](two-deputies-leave-somebody-on-no-channel.md) | open |
 | [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
 | [Half of a call fetched the rest past their own bar](half-fetched-the-rest-past-a-bar.md) | partly fixed |
@@ -262,6 +264,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A quiet call of 81 without multicast fills its radio (open)](quiet-call-fills-a-radio.md) | open |
 | [A pair on slow links loses over 500 ms when its relay goes (open)](relay-that-goes.md) | open |
 | [Open: a listener who lacks the key is slow to ask for it](repair-that-nothing-opens.md) | open |
+| [A returner in reach of only one member is slow to find it](returner-with-one-door.md) | open |
 | [`--uplink-kbit` does not bind all traffic, and can keep a channel shut](stated-uplink-is-not-kept.md) | open |
 | [Open: a change of the list costs audio behind a slow backhaul](voice-behind-bulk-on-a-backhaul.md) | open |
 | [A queue at a backhaul passed for a cut](backhaul-queue-passes-for-a-cut.md) | partly fixed |
@@ -389,6 +392,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | --- | --- |
 | [An order that all have acknowledged is never complete](count-stays-short.md) | open |
 | [A seated member on an old or empty disk is struck from a text](revived-stay-is-struck.md) | open |
+| [A text is late for a reader behind one bridge](text-is-late-behind-one-bridge.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [An order's count is complete with its sender alone, or never with a recorder](counts-after-the-last-tester.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |

@@ -16,7 +16,7 @@ In the timelines of the marked test and of the last of these, the gap ends with 
 
 **Fix.** None was tried. It would have members relay for a device with no seat, which changes every heal.
 
-**Test.** None yet. `muster lab search --seed 1000002015840 --toml` prints the scenario.
+**Test.** `dropped_pair_is_cut` in `found`, marked. [A returner with one door](returner-with-one-door.md) is apart for much longer.
 
 **Other leads,** from the same search:
 

@@ -20,4 +20,4 @@ A guest who keeps such tips asks each member once for its list, and the first be
 **Tests.** `guests_who_are_left_alone_keep_the_excluded_out` plays a move and a revocation, each with no restart, restarts in turn, and a blackout. `guests_who_were_left_alone_take_the_next_card_holder_s_word` guards the way out.
 
 **Cost.** Somebody whom a closing has put back on their card's channel is refused by guests who are alone there, until another card holder comes or a deputy assigns them.
-A guest who came after the last card holder went knows nothing, and a card holder who holds a plan without that change lifts the tip. A record gains about 110 bytes for each tip.
+A guest who came after the last card holder went [knows nothing](late-guest-lets-the-excluded-in.md), and a card holder who holds a plan without that change lifts the tip. A record gains about 110 bytes for each tip.

@@ -15,3 +15,4 @@ Area: transport. Status: partly fixed.
 **Cost.** A short queue is found later on paths that also lose a third of their round trips. That was not measured.
 
 **What remains.** In the first 700 ms of such weather there are too few trains to tell. On 60 other seeds a false cap came on 25 before both changes, on 19 before this one, and on 17 after it, all within that time.
+`nor_is_heavy_loss_in_its_first_second` in `crates/link/tests/links/uplink.rs` is expected to fail. It stops at the first of 60 seeds that shows a cap, and 20 of them did.

@@ -86,7 +86,7 @@ fn tickets_can_be_given_again_after_an_exclusion_though_a_guest_leads() {
 
 /// Peers 0 and 1 have cards, and the other three are guests of 0, who is a deputy. 1 heeds no deed.
 fn among_guests(seed: u64) -> Incident {
-    let mut site = Incident::by_hand_with(5, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+    let mut site = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
     site.issue_cards("0,1", &[MED]).commission("0", &[]).make_heedless(1).show_lan("0,1", 0);
     site.go_up("0,1").becomes_call_of("0,1", SOON);
     let ticket = site.invite(0);
@@ -181,6 +181,18 @@ fn guests_who_are_left_alone_keep_the_excluded_out() {
         }
         assert!(site.are_apart("2-4", "1"));
     }
+}
+
+#[test]
+fn so_does_a_guest_who_came_after_the_last_card_holder_had_gone() {
+    let mut site = left_alone(true);
+    let ticket = site.heal().split(&["2-5", "1"]).invite(2);
+    site.join("5", &ticket).becomes_call_of("2-5", SOON).advance(SOON);
+    let has_heard = site.heal().show_lan("1,5", 0).advance(4 * SOON).hears(1, 5);
+    assert!((2..5).all(|told| !site.hears(1, told)));
+    muster_known::issue("A late guest lets the excluded in", "it has heard", || {
+        assert!(!has_heard, "it has heard");
+    });
 }
 
 #[test]

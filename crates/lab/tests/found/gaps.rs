@@ -42,6 +42,7 @@ found! {
     camp_cut_in_mid_talk;
     bridged_after_a_stall;
     dropped_pair_is_cut: shows("Nobody relays for a dropped member", [BridgedGap], 10.5..=11.6) up to 900;
+    returners_behind_one_bridge: shows("Nobody relays for a dropped member", [BridgedGap, Gap], 6.9..=15.1);
     hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
     far_hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
     farthest_hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;

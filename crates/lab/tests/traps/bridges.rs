@@ -141,3 +141,21 @@ fn a_talkers_death_has_each_listener_write_to_two_others_and_the_hub() {
     let pairs = BTreeSet::from_iter(pairs.filter(|it| !it.contains(&hub) && !it.contains(&7)));
     assert!(pairs.len() <= 30, "{} pairs have met", pairs.len());
 }
+
+/// It finds that door by luck, which is over 10 s away on one try of three.
+#[test]
+fn a_returner_in_reach_of_one_member_has_its_seat_in_ten_seconds() {
+    let is_late = |door: usize| {
+        let radio = format!("radio = [{{ name = 'r', members = '0-29', {WIFI} }}]");
+        let mut call = call_with(30, &format!("seed = {door}\n{SILENT}\n{radio}"));
+        assert_eq!(call.advance(2_000).split(&["0-28", "29"]).advance(6_000).members(0).len(), 29);
+        call.heal().drop_datagrams(move |from, to, _| {
+            [from, to].contains(&29) && ![from, to].contains(&door)
+        });
+        call.advance(10_000).members(0).len() < 30
+    };
+    let late = (1..29).rfind(|door| is_late(*door));
+    muster_known::issue("Nobody relays for a dropped member", "it is still out", || {
+        assert_eq!(late, None, "it is still out");
+    });
+}

@@ -217,3 +217,14 @@ fn a_short_stall_during_a_join_tells_nobody_that_they_are_cut_off() {
         assert_eq!(told, [false; 4], "told of a cut");
     });
 }
+
+#[test]
+fn the_views_come_to_rest_beside_a_member_who_sends_and_hears_nothing() {
+    let mut call = Incident::with_members(5);
+    call.advance(2_000).step("do = 'split', sides = ['0-3', '4'], one_way = true");
+    let view = call.becomes_call_of("0-3", 10_000).advance(10_000).view_number(0);
+    let more = call.advance(15_000).view_number(0) - view;
+    muster_known::issue("A deaf member unsettles a call", "more views", || {
+        assert_eq!(more, 0, "more views");
+    });
+}

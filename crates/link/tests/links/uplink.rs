@@ -91,6 +91,25 @@ fn jitter_loss_and_a_longer_route_are_not_taken_for_a_cap() {
     }
 }
 
+/// About one seed in three shows it.
+#[test]
+fn nor_is_heavy_loss_in_its_first_second() {
+    let is_capped = |seed| {
+        let mut net = Net::call(30, FIELD, seed);
+        net.weather = Weather { loss: 0.3, jitter: ms(80), ..FIELD };
+        net.streams = (1..30).map(|listener| (0, listener)).collect();
+        (0..10).any(|round| {
+            net.send(1, 2..30, &message(3_000, round));
+            net.run(ms(100));
+            net.peers.iter().any(|peer| peer.links.pressure(net.now).cap.is_some())
+        })
+    };
+    let capped = (0..60).find(|seed| is_capped(*seed));
+    muster_known::issue("Sudden loss can pass for a thin link", "has a cap", || {
+        assert_eq!(capped, None, "somebody has a cap");
+    });
+}
+
 #[test]
 fn jitter_between_small_datagrams_gives_no_listener_a_cap() {
     for seed in [2, 8, 20, 23, 68, 89] {

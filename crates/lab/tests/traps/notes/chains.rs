@@ -48,3 +48,24 @@ fn receipts_and_acknowledgements_come_back_along_a_line() {
         call.within(35_000, |call| count(call, author).0 == 7);
     }
 }
+
+/// The writer finds the bridge by luck, which is over 10 s away on two tries of five.
+#[test]
+fn a_text_is_in_time_for_a_reader_behind_one_bridge() {
+    let is_late = |seed| {
+        let mut call = Incident::with_settings(30, &format!("seed = {seed}\n{SILENT}"));
+        let mut ring = Vec::from_iter(2..30);
+        ring.sort_by_key(|it| call.device(*it));
+        let [reader, bridge, writer] = [0, 6, 14].map(|it| ring[it]);
+        call.talk("1", true).advance(2_000).drop_datagrams(move |from, to, _| {
+            [from, to].contains(&reader) && ![from, to].contains(&bridge)
+        });
+        call.advance(4_000).make(&writer.to_string(), "text").advance(10_000);
+        assert!(call.members(reader).len() == 30 && call.hears(reader, 1), "seed {seed}");
+        texts(&mut call, reader).is_empty()
+    };
+    let late = (0..32).find(|seed| is_late(*seed));
+    muster_known::issue("A text is slow through one relay", "it is late", || {
+        assert_eq!(late, None, "it is late");
+    });
+}

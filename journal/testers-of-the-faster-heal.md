@@ -1,0 +1,44 @@
+# What testers found in the faster heal, and the fixes beside it
+
+Area: testing. Status: measured.
+
+Testers, all models that had written none of the code, ran unchanged programs of `e15eb83d` as separate processes. Each find showed at least twice, and not with its trigger left out. Causes are by reading.
+[A reviewer](judging-the-faster-heal.md) judged the same changes from their code. *Mended* is the word of whoever fixed it.
+
+## Votes, stays, lists and counts
+
+Only the first find was new since `b0ae8d40`.
+
+| Find | Now |
+| --- | --- |
+| Somebody who had left a team before an order made it complete for those who never got it | [Mended](bugs/counts-after-the-last-tester.md) |
+| Yeses who hang up and rejoin forget the noes, so two of five expel | [Mended](bugs/rejoining-forgot-the-noes.md) |
+| `vouch` said "Saved" for the outcome of the next `vouch` | [Mended](bugs/vouch-took-the-next-outcome.md) |
+| One returner has everybody await those who dropped out with it, however long ago | [Mended](bugs/returner-awaited-the-long-dead.md) |
+
+**What held.**
+
+- Too few never expelled in 30 rounds of drops and restarts, or in 44 of merges. Eight rounds awaited the long dead, and five of 24 with earlier noes showed the second find.
+- 35 rounds of hang-ups behind splits, with 2 to 10 peers, leaked, lost and miscounted no text.
+- Returns after a cancel, an expulsion or a revocation passed `log --verify`, in 20 rounds of 9 to 13 peers.
+- Four runs with a restored or forked `calls/` kept all notices and deeds.
+- Once each: a revocation and a closing during a sheet of 3,000 rows and during a walk-in; a count after the sender's old disks; the limit of `talk`; a muted channel's text.
+
+**Leads,** each seen once.
+
+- After a merge, crashes and old disks in turn, the call was not whole in 15 s. Twelve reruns passed.
+- Three of 21 mixed rounds raised alarms. One counted a text for a member who was killed just then, and never printed it; two reruns passed. One needed a regroup. One listed a reader as away, which is probably right.
+- A closing makes a waiting `vouch` blame the walk-in's network.
+- If one of three teammates has acknowledged an order, and all three are moved, the sender alone completes the team. That may be the intended exception.
+
+**Not run:** joined copies of bars, backups of 0.8.0, calls of 14 to 31, and radio gateways.
+
+## Heals and partial cuts
+
+None of these was new since `b0ae8d40`.
+
+| Find | Now |
+| --- | --- |
+| One deaf member has the rest depose their leader every 2.6 s | **[Open](bugs/deaf-member-keeps-views-coming.md)** |
+| A text takes 10 to 21 s to a member behind one bridge | **[Open](bugs/text-is-late-behind-one-bridge.md)** |
+| A returner in reach of one member takes over 10 s to get its seat | **[Open](bugs/returner-with-one-door.md)** |
