@@ -2,7 +2,7 @@
 
 Area: testing. Status: measured.
 
-Testers, all models that had written none of the code, ran unchanged programs of `e15eb83d` as separate processes. Each find showed at least twice, and not with its trigger left out. Causes are by reading.
+Three testers, all models that had written none of the code, ran unchanged programs as separate processes: `e15eb83d`, a later build, and `b0ae8d40` from before the changes. Each find showed at least twice, and not with its trigger left out. Causes are by reading.
 [A reviewer](judging-the-faster-heal.md) judged the same changes from their code. *Mended* is the word of whoever fixed it.
 
 ## Votes, stays, lists and counts
@@ -35,10 +35,40 @@ Only the first find was new since `b0ae8d40`.
 
 ## Heals and partial cuts
 
-None of these was new since `b0ae8d40`.
+The tester found no regression, no lost data and no leak. These three show on all three builds.
 
 | Find | Now |
 | --- | --- |
 | One deaf member has the rest depose their leader every 2.6 s | **[Open](bugs/deaf-member-keeps-views-coming.md)** |
 | A text takes 10 to 21 s to a member behind one bridge | **[Open](bugs/text-is-late-behind-one-bridge.md)** |
-| A returner in reach of one member takes over 10 s to get its seat | **[Open](bugs/returner-with-one-door.md)** |
+| A returner in reach of one member waits up to 28 s for its seat | **[Open](bugs/returner-with-one-door.md)** |
+
+**What held.**
+
+- 24 recorded rounds under faults showed only known issues. No nonce repeated in the 14 that were checked.
+- Calls of 4 to 28 healed among kills, restarts, pauses, hang-ups, moves and joins. Nobody who was expelled or revoked heard a speaker afterwards.
+- Texts, alerts, roll calls, rings and revocations took 0.6 s at most, with and without talk.
+- Killing the leader and its heirs dropped nobody else. Talk that paused and resumed around faults lost 220 ms at most.
+- Eight stories of `checks/networks` passed.
+
+**Leads.**
+
+- A cut between two talkers in a call of 14 gives gaps of 340 to 720 ms, before the changes too. In a call of six, a cut both ways now costs about 25 ms more.
+- With stalls of 120 ms, a talker behind one bridge goes unheard for 4 to 9 s, before the changes too.
+- When the leader and its heirs go deaf, they are dropped, seated and dropped again, for up to 8.5 s. Healthy members may say `cut_off`, and `in_touch` can outnumber the list. That is older too.
+- Once, a text had not reached a bridged member after 40 s, around its drop and return.
+- Single gaps between returners: 780 ms at a move, and 920 ms at a partial heal.
+
+**Not run:** power cuts, orders, splits behind NATs, and calls of over 40. The only loads on the processor were stalls and shared cores.
+
+## The fixes for old disks and for guests
+
+The first two are holes in those fixes, and **the rest are new with them.**
+
+| Find | Now |
+| --- | --- |
+| A leaver whose disk is from before a recovery still reads a later text | **[Open](bugs/recovery-proves-a-leavers-old-disk.md)** |
+| A second deputy's old assignment gets past guests who are alone | **[Open](bugs/second-assignment-gets-past-guests.md)** |
+| After a blackout, a bare majority that regroups declines its own texts | **[Open](bugs/restarted-reader-declines-a-text.md)** |
+| So does a member who restarts through a merge | **[Open](bugs/restarted-reader-declines-a-text.md)** |
+| Guests who are alone refuse somebody whom a deputy has assigned again | **[Open](bugs/guests-refuse-a-new-assignment.md)** |

@@ -1,6 +1,6 @@
 # A leaver on an old disk read a later text
 
-Area: messages. Status: fixed.
+Area: messages. Status: partly fixed.
 
 **Found by** a tester (a model). It was a known issue of 0.8.0.
 
@@ -31,3 +31,5 @@ Area: messages. Status: fixed.
 **The checker** demanded a text for every reader with an intact disk. It now lets the author name one whose first seat after a restart was in another branch, and no longer excuses a reader who shows such a text. At first it blamed the sending too, and one of 417 fresh seeds with texts raised that alarm, with the text declined. None raised another of `secrecy` or `integrity`.
 
 **What no design can do.** A hang-up that the disk's own branch never recorded leaves no trace there. And the text does reach the leaver's device, which throws it away: an altered program could keep it, as it could claim an intact disk.
+
+Testers then found [a hole in it](recovery-proves-a-leavers-old-disk.md), and that [it costs more](restarted-reader-declines-a-text.md) than is said above.

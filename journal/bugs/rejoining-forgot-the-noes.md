@@ -1,6 +1,6 @@
 # Yeses who hung up and rejoined forgot the noes
 
-Area: membership. Status: fixed.
+Area: membership. Status: partly fixed.
 
 **Found by** a tester (a model), with real processes: three runs of three, and five of five in random rounds.
 
@@ -25,3 +25,4 @@ None of those was built.
 Whoever hangs up then, restarts and comes back much later counts those noes for five more minutes, in a question about the same subject.
 
 **What is left.** A device that never saw the noes, or has lost its disk, learns of them only from a member other than the subject.
+`nor_by_losing_their_disks` is expected to fail: the yeses come back on empty disks in turn, and two of five expel.

@@ -1,6 +1,6 @@
 # A returner made everybody await those who had dropped out with it
 
-Area: membership. Status: fixed.
+Area: membership. Status: partly fixed.
 
 **Found by** a tester (a model), with real processes: once after a cut, and once after a kill.
 

@@ -12,7 +12,9 @@ Area: transport. Status: open.
 | The same with two talkers, on links of 70 ms | 1.1 to 8 s |
 | One of a silent 30 on one Wi-Fi; 16 seeds | 0.5 to 17 s, and over 10 s on six |
 
-**Cause.** Nearly all of the wait comes before the proposal: 2.5 s of 2.9 in the first of those runs. By reading, a returner tries the doors in turn, and favours the leader's. [Nobody relays for it](dropped-pair-is-cut.md) until it has a seat.
+With real processes, one of a quiet 30 waited up to 28 s, on both builds, and for 0.4 s at most when it came back in reach of all. With one talker and no multicast, a returner to 18 took under a second.
+
+**Cause.** Nearly all of the wait comes before the proposal: 2.5 s of 2.9 in the first of those runs. By reading, `Bout::take_turn` tries one other member's door in every second turn, the turns slow down, and nothing points to a member who is quiet. [Nobody relays for it](dropped-pair-is-cut.md) until it has a seat.
 
 **No fix was tried.** To knock at more doors would cost every cut packets, for as long as it lasts.
 

@@ -86,9 +86,14 @@ fn tickets_can_be_given_again_after_an_exclusion_though_a_guest_leads() {
 
 /// Peers 0 and 1 have cards, and the other three are guests of 0, who is a deputy. 1 heeds no deed.
 fn among_guests(seed: u64) -> Incident {
+    hosting_guests(seed, true)
+}
+
+fn hosting_guests(seed: u64, is_heedless: bool) -> Incident {
     let mut site = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
-    site.issue_cards("0,1", &[MED]).commission("0", &[]).make_heedless(1).show_lan("0,1", 0);
-    site.go_up("0,1").becomes_call_of("0,1", SOON);
+    site.issue_cards("0,1", &[MED]).commission("0", &[]);
+    is_heedless.then(|| site.make_heedless(1));
+    site.show_lan("0,1", 0).go_up("0,1").becomes_call_of("0,1", SOON);
     let ticket = site.invite(0);
     site.join("2-4", &ticket).becomes_call_of("0-4", SOON).advance(2_000);
     site
@@ -192,6 +197,49 @@ fn so_does_a_guest_who_came_after_the_last_card_holder_had_gone() {
     assert!((2..5).all(|told| !site.hears(1, told)));
     muster_known::issue("A late guest lets the excluded in", "it has heard", || {
         assert!(!has_heard, "it has heard");
+    });
+}
+
+/// The deputy and peer 1 stay in touch on another channel.
+#[test]
+fn guests_who_are_left_alone_let_in_whom_a_deputy_has_assigned_again() {
+    let is_let_in = |are_alone: bool| {
+        let mut site = hosting_guests(0, false);
+        site.assign(0, "0,1", &[DIV], &[]).advance(2 * SOON).assign(0, "1", &[], &[MED]);
+        assert_eq!(site.advance(2 * SOON).members(2), [0, 2, 3, 4]);
+        are_alone.then(|| site.assign(0, "0", &[], &[MED]).becomes_call_of("2-4", 2 * SOON));
+        let held = deeds(site.advance(SOON), 1);
+        assert!(deeds(site.assign(0, "1", &[MED], &[]).advance(8 * SOON), 1) > held);
+        site.members(2).contains(&1)
+    };
+    let [beside_a_card, alone] = [false, true].map(is_let_in);
+    assert!(beside_a_card);
+    muster_known::issue("Guests alone can refuse the reassigned", "it is refused", || {
+        assert!(alone, "it is refused");
+    });
+}
+
+/// Peer 2 is off when it is excluded, and comes back on the other deputy's assignment if that one wins.
+#[test]
+fn guests_who_are_left_alone_keep_out_whom_two_deputies_had_assigned() {
+    let hears = |seed: u64, by_both: bool| {
+        let mut site = Incident::by_hand_with(5, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        site.issue_cards("0-2", &[MED]).commission("0,1", &[]).show_lan("0-2", 0);
+        site.go_up("0-2").becomes_call_of("0-2", 2 * SOON).split(&["0,2", "1"]);
+        site.assign(0, "0,2", &[DIV], &[]).advance(2 * SOON);
+        by_both.then(|| site.assign(1, "2", &[DIV], &[]));
+        site.heal().advance(2 * SOON).assign(0, "0,2", &[], &[MED]).advance(SOON).make("1", "kill");
+        let ticket = site.invite(0);
+        site.join("3,4", &ticket).becomes_call_of("0,2-4", SOON).advance(2_000);
+        site.make("2", "kill").becomes_call_of("0,3,4", SOON).assign(0, "2", &[], &[DIV]);
+        site.advance(SOON).command(0, muster_node::Peer::leave).unwrap();
+        site.advance(SOON).make("0", "kill").becomes_call_of("3,4", SOON);
+        site.restart("2", "intact").show_lan("2-4", 0).go_up("2").advance(3 * SOON).hears(2, 3)
+    };
+    assert!(!hears(0, false));
+    let leaks = (0..16).find(|seed| hears(*seed, true));
+    muster_known::issue("A second assignment gets past guests", "it has heard", || {
+        assert_eq!(leaks, None, "it has heard");
     });
 }
 

@@ -136,6 +136,24 @@ fn the_yeses_do_not_forget_the_noes_by_hanging_up() {
     }
 }
 
+/// The same two come back on empty disks. The subject alone knows of the noes, and its word is not taken.
+#[test]
+fn nor_by_losing_their_disks() {
+    let mut call = call_of(5, 5);
+    let ticket = call.advance(1_000).invite(4);
+    move_to_expel(call.fall_silent(), 0, 4);
+    call.vote("1", true).vote("2,3", false).advance(1_000);
+    [2, 3].into_iter().for_each(|no| call.command(no, Peer::leave).unwrap());
+    for (yes, name) in [(0, "0"), (1, "1")] {
+        call.advance(4_000).restart(name, "empty").advance(500);
+        call.join(name, &ticket).within(10_000, |call| call.members(yes) == [0, 1, 4]);
+    }
+    expel_at_once(call.advance(1_000), &[0, 1], 4).advance(5_000);
+    muster_known::issue("A lost vote can be forgotten", "have expelled", || {
+        assert!(!is_barred(&mut call, 0), "two of five have expelled");
+    });
+}
+
 /// Peers 4 to 6 go out of range together, and peer 4 is back this long `after` that.
 fn after_a_straggler(after: u64) -> Incident {
     let mut call = call_of(7, 7);

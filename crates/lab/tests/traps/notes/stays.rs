@@ -190,3 +190,57 @@ fn a_text_reaches_a_member_whose_old_disk_has_revived_an_ended_stay() {
     });
     assert!(is_named(&mut call, 0, 4));
 }
+
+/// Peers 0 and 1 are both running as the text is written. The third stays dead, so there is no recovery.
+#[test]
+fn a_bare_majority_that_regroups_after_a_blackout_gets_its_texts() {
+    let mut call = Incident::with_members(3);
+    call.make("0-2", "kill").restart("0,1", "intact").advance(6_000).make("0", "text");
+    call.advance(2_000).make("0", "regroup").advance(1_000).make("1", "regroup");
+    call.becomes_call_of("0,1", 9_000).advance(12_000);
+    muster_known::issue("A text can miss somebody who has restarted", "it is declined", || {
+        assert!(texts(&mut call, 1).len() == 1, "it is declined");
+    });
+    is_only_offered(call, 1);
+}
+
+/// The regroup of peers 6 to 10 merges into the original while peer 10 is away, and peer 9 in a dead spot.
+#[test]
+fn a_reader_who_restarts_through_a_merge_gets_its_text() {
+    let gets_it = |restarts: bool| {
+        let mut call = Incident::with_members(11);
+        call.split(&["0-5", "6-10"]).advance(4_000).make("6", "regroup").advance(1_000);
+        call.make("7-10", "regroup").becomes_call_of("6-10", 9_000).advance(9_000);
+        call.split(&["0-5", "6-8,10", "9"]).becomes_call_of("6-8,10", 9_000).advance(2_000);
+        call.make("9", "text").advance(500).split(&["0-5", "6-8", "9", "10"]);
+        restarts.then(|| call.make("10", "kill"));
+        call.becomes_call_of("6-8", 9_000).heal().split(&["0-8", "9", "10"]);
+        call.becomes_call_of("0-8", 30_000).advance(3_000).heal().split(&["0-8,10", "9"]);
+        restarts.then(|| call.restart("10", "intact"));
+        call.becomes_call_of("0-8,10", 30_000).advance(2_000);
+        call.heal().becomes_call_of("0-10", 30_000).advance(12_000);
+        let has_it = texts(&mut call, 10).len() == 1;
+        assert_ne!(has_it, is_named(&mut call, 9, 10));
+        has_it
+    };
+    let [out_of_range, restarted] = [false, true].map(gets_it);
+    assert!(out_of_range);
+    muster_known::issue("A text can miss somebody who has restarted", "it is declined", || {
+        assert!(restarted, "it is declined");
+    });
+}
+
+/// The recovery lists peer 4 in the stay that it ends afterwards.
+#[test]
+fn a_text_misses_a_leaver_whose_disk_is_from_before_a_recovery() {
+    let mut call = Incident::with_members(5);
+    call.make("4", "snapshot").restart("0-4", "intact").advance(3_000);
+    call.becomes_call_of("0-4", 9_000).advance(2_000).split(&["0", "1-4"]).advance(4_000);
+    call.make("4", "leave").advance(4_000).make("0", "text").advance(500).split(&["0,4", "1-3"]);
+    call.make("4", "join").advance(100).restart("4", "old").advance(8_000);
+    call.make("0", "regroup").advance(1_000).make("4", "regroup").becomes_call_of("0,4", 9_000);
+    call.advance(12_000);
+    muster_known::issue("A leaver's old disk can take a text", "it has read", || {
+        assert!(texts(&mut call, 4).is_empty(), "it has read");
+    });
+}
