@@ -10,6 +10,8 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [One deaf member has the rest depose their leader for good](deaf-member-keeps-views-coming.md) | open |
+| [Yeses who hung up and rejoined forgot the noes](rejoining-forgot-the-noes.md) | partly fixed |
+| [A returner made everybody await those who had dropped out with it](returner-awaited-the-long-dead.md) | partly fixed |
 | [A shift that hung up in the order in which it came froze the call](shift-hangs-up-in-order.md) | partly fixed |
 | [A regroup or a merge made fewer yeses do, or lost them](a-move-made-fewer-yeses-do.md) | fixed |
 | [A replayed knock holds a view](a-replayed-knock-holds-a-view.md) | fixed |
@@ -59,10 +61,8 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A recovery forgot who had said no to the last question](recovery-forgot-the-last-noes.md) | fixed |
 | [Asking again and again kept a leaver from its seat in a frozen call](rejoin-put-off.md) | fixed |
 | [A peer that took back a hang-up could spin for ever](rejoiner-signed-for-ever.md) | fixed |
-| [Yeses who hung up and rejoined forgot the noes](rejoining-forgot-the-noes.md) | fixed |
 | [One restart made a vote wait for the long dead](restart-awaited-the-long-dead.md) | fixed |
 | [Restarts and outages decided votes](restarts-and-outages-decided-votes.md) | fixed |
-| [A returner made everybody await those who had dropped out with it](returner-awaited-the-long-dead.md) | fixed |
 | [Somebody who heard the leader only through a third waited to rejoin](returner-deaf-to-the-leader.md) | fixed |
 | [Somebody who hung up and asked again threw away a seat that the call counted on](returner-threw-its-seat-away.md) | fixed |
 | [Three returners expelled with three yeses of six](returners-did-not-await-the-dropped.md) | fixed |
@@ -169,8 +169,10 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | --- | --- |
 | [A lapsed walk-in hears for a moment](lapsed-walk-in-hears-a-moment.md) | open |
 | [A guest who comes late lets the excluded back in](late-guest-lets-the-excluded-in.md) | open |
+| [A second deputy's old assignment gets past guests who are alone](second-assignment-gets-past-guests.md) | open |
 | [Two deputies apart leave somebody on no channel](two-deputies-leave-somebody-on-no-channel.md) | open |
 | [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
+| [Guests who were left alone let the excluded back in](guests-alone-let-the-excluded-in.md) | partly fixed |
 | [Half of a call fetched the rest past their own bar](half-fetched-the-rest-past-a-bar.md) | partly fixed |
 | [`call --ask` printed a ticket that let anybody in](ask-dropped-after-a-crash.md) | fixed |
 | [Four ways to lift a bar that nobody had decided to lift](bars-lifted-too-easily.md) | fixed |
@@ -200,7 +202,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A good ticket was refused while its issuer stalled](good-ticket-called-unproven.md) | fixed |
 | [A guest shut out another guest, by bars whose dates it had lost](guest-judged-by-undated-bars.md) | fixed |
 | [A guest kept a tip that had been withdrawn](guest-keeps-a-withdrawn-tip.md) | fixed |
-| [Guests who were left alone let the excluded back in](guests-alone-let-the-excluded-in.md) | fixed |
 | [Guests knew only of the revoked devices that their call listed](guests-knew-only-of-listed-devices.md) | fixed |
 | [The expelled's guests heard, once their line was broken](guests-line-was-lost.md) | fixed |
 | [A guest's junk displaced what was under way](guests-rolls.md) | fixed |
@@ -391,10 +392,13 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [An order that all have acknowledged is never complete](count-stays-short.md) | open |
+| [A recovery vouches for a leaver's old disk](recovery-proves-a-leavers-old-disk.md) | open |
+| [A reader who has restarted declines a text that is its own](restarted-reader-declines-a-text.md) | open |
 | [A seated member on an old or empty disk is struck from a text](revived-stay-is-struck.md) | open |
 | [A text is late for a reader behind one bridge](text-is-late-behind-one-bridge.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [An order's count is complete with its sender alone, or never with a recorder](counts-after-the-last-tester.md) | partly fixed |
+| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
 | [The end of a shift swallowed an alert, or a request to stop](acts-during-the-end-of-a-shift.md) | fixed |
@@ -440,7 +444,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A late CAP Update ended its successor](late-update-ended-its-successor.md) | fixed |
 | [A CAP Update that came after its Cancel left its Alert standing](late-update-ended-nothing.md) | fixed |
 | [Somebody who had hung up was on every roll call as missing](leaver-listed-as-missing.md) | fixed |
-| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | fixed |
 | [A leaver read a text from a frozen call](leaver-read-a-text-from-a-frozen-call.md) | fixed |
 | [The death of an order's sender filled the Wi-Fi](lost-sender-started-a-storm.md) | fixed |
 | [A cancel on one channel took another channel's alert off the map](map-cancels-another-alert.md) | fixed |
@@ -492,6 +495,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [Guests alone are not found](guests-alone-are-not-found.md) | open |
+| [Guests who are alone refuse somebody who is assigned again](guests-refuse-a-new-assignment.md) | open |
 | [A ring by name misses its person, or takes the nearer of two](ring-by-name-goes-wrong.md) | open |
 | [A restored office let a revoked device in](office-ignored-its-own-register.md) | partly fixed |
 | [Another organisation's channel passed for the card's own](another-organisations-channel.md) | fixed |
