@@ -195,6 +195,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Expulsions that silently never happened](expulsions-at-the-limits.md) | fixed |
 | [One false answer kept a member out for good](false-basis.md) | fixed |
 | [One false chain stalled a peer for two seconds](false-chain.md) | fixed |
+| [A forged summons, or a companion's false key, cost time](false-words-in-a-heal-cost-time.md) | fixed |
 | [A hang-up, a merge or a restart forgot whom to keep out](forgotten-with-the-record.md) | fixed |
 | [Frames that waited for a key reached a device that was barred meanwhile](frames-waited-past-a-bar.md) | fixed |
 | [A ticket from after a revocation was cancelled too](fresh-ticket-cancelled-again.md) | fixed |
@@ -770,6 +771,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [The checker excuses every reader who restarts and moves](checker-excuses-every-restarted-mover.md) | open |
 | [Open: some seeds of the search leave somebody outside](outside-for-over-ten-seconds.md) | open |
 | [What still leaves people stuck, where links have room](stuck-without-a-full-link.md) | partly fixed |
 | [Alarms of safety that had been set aside](alarms-of-safety.md) | fixed |
