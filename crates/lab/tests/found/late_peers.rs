@@ -10,6 +10,16 @@ const TURNS: &str = "talk = 'turns', talkers = 2, spurt_s = 1.5";
 
 /// The call keeps every promise, so no pair that a member can relay has a gap of over 500 ms.
 fn play(members: usize, talk: &str, steps: &str, options: Options) -> RunReport {
+    play_seed(None, members, talk, steps, options)
+}
+
+fn play_seed(
+    seed: Option<u64>,
+    members: usize,
+    talk: &str,
+    steps: &str,
+    options: Options,
+) -> RunReport {
     let text = format!(
         "duration_s = 12\npeers = {members}\ncall = [{{ name = 'ops', members = '0-{}' }}]
         network = {{ delay_ms = 25, jitter_ms = 10, loss_percent = 1 }}
@@ -17,7 +27,7 @@ fn play(members: usize, talk: &str, steps: &str, options: Options) -> RunReport 
         members - 1
     );
     let options = Options { census: true, ..options };
-    let report = Sim::new(Scenario::parse(&text, None).unwrap(), options).run().check();
+    let report = Sim::new(Scenario::parse(&text, seed).unwrap(), options).run().check();
     assert!(report.violations.is_empty() && report.failures.is_empty(), "{report}");
     report
 }
@@ -42,10 +52,13 @@ fn thirty_slow_talkers_heal_with_few_searches_and_few_pulses() {
 #[test]
 fn a_returner_gets_one_reply_from_each_listener_and_searches_for_none() {
     let steps = apart_until_ten("['0-20', '21-23']");
-    let work = play(24, TURNS, &steps, Options::default()).heal_work;
-    assert!(sent(&work, &["Lost", "Reaches"]) < 100, "{work:?}");
-    // 63 streams begin, and the hub beats briskly for a second.
-    assert!(sent(&work, &["Pulse", "Probe", "Challenge", "Echo"]) < 400, "{work:?}");
+    let play = |seed| play_seed(seed, 24, TURNS, &steps, Options::default()).heal_work;
+    let works = [None, Some(11), Some(12), Some(13), Some(14), Some(15)].map(play);
+    assert!(works.iter().all(|it| sent(it, &["Lost", "Reaches"]) < 100), "{works:?}");
+    // 63 streams begin, and the hub beats briskly for a second. Each turn of talk and each lost bulletin
+    // adds to that by chance, so the bound is for the mean.
+    let pulses = works.each_ref().map(|it| sent(it, &["Pulse", "Probe", "Challenge", "Echo"]));
+    assert!(pulses.iter().sum::<i64>() < 400 * pulses.len() as i64, "{pulses:?}");
 }
 
 #[test]
