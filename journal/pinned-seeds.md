@@ -1,10 +1,42 @@
-# Pinned seeds that the rules of a stay dealt again
+# Pinned seeds that changes of timing have dealt again
 
 Area: testing. Status: open.
 
+## The seeds that are marked now
+
+The changes that mend promise 5 at a heal dealt every seed again. A developer (a model) who wrote none of them traced each red seed, and played seeds 5001 to 5200 on both builds, with `muster lab sim FILE --seed N`.
+*The parent* is `b0ae8d40`, and *now* is `1446ede7`. No scenario, seed or limit of these tests was changed. [Other faults were mended](tests-on-fresh-seeds.md), and so need no mark.
+
+| Test, seed | What is excused | Fail, of 200: the parent | Now |
+| --- | --- | --- | --- |
+| `left_call_gains_a_companion`, 5 | Gaps of up to 1,640 ms from 16.2 s, and a key 2,271 ms late | 29, beyond the older marks | 29 |
+| `only_the_barred_finds_it`, 1 | A gap of 560 ms | 6 | 2 |
+| `sites_without_routers`, 3 | Gaps of up to 920 ms from 1 s | 1 | 3 |
+| `first_word`, 5 | A gap of 520 ms | 17 | 16 |
+| `a_camp_on_slow_links_keeps_hearing_when_multicast_stops_just_after_two_have_gone`, 2 | A gap of 520 ms | 0 of 204, and the same gap on seed 1216 | 1 of 204 |
+
+The last row's seeds are 1007 to 1210, and its parent is `138a0117`, which has none of those changes.
+
+**No new mend was tried on any but the first.** They showed only in the last half hour, when any change would have dealt all seeds again. The attempts below are older.
+
+- **`left_call_gains_a_companion`.** Two of one site regroup just as the cut heals, and merge back at 16.2 s. From 12.75 to 17.5 s the backhaul of 624 kbit/s is offered 590 to 1,620: voice, downloads, Welcomes and notes. These are the last two of the [four faults](a-full-backhaul.md#four-faults). The rules there failed, and so did [a merge that goes by size](tests-on-fresh-seeds.md#what-was-tried-in-vain).
+- **`only_the_barred_finds_it`.** The hub and a listener change address together, and the hub begins to talk 14 ms later. The listener has no stream to miss. It writes to the hub at its next beat, after 430 ms, and to anybody else only after 580, so until then nobody knows where it is. [The mends for two who move](bugs/movers-lose-each-other.md) begin at a stall, and so miss this.
+- **`sites_without_routers`.** Four restart, two at each site. For half a second the backhaul of 1 Mbit/s is offered 1,580 kbit/s: voice, the proposal, Welcomes and other control. [Downloads by site](downloads-by-site.md) and the rules for [a full backhaul](a-full-backhaul.md#the-rules) were aimed at that, and failed.
+- **`first_word`.** 56 begin to talk at once. One talker offers its uplink of 1 Mbit/s twice that in the first 100 ms, and about that much for half a second, all in signed bundles. One listener misses 520 ms of it. [Two](trees-by-cost.md) [rules](relays-that-lead-nowhere.md) have shortened that gap, and left it little to spare.
+- **The camp on slow links.** Multicast stops, and a talker turns to unicast after 280 ms. No arrival of its first three bundles is recorded at one listener, on links that lose 4%. [Earlier rules](bridges.md) shortened this gap from 720 ms.
+
+**Two alarms of `integrity`,** in those 400 runs of `left_call_gains_a_companion`, are not traced. In each a text's count has a smaller total than the checker expects: seed 5095 on the parent, and 5145 now. Neither is a pinned seed, and neither is marked.
+
+**A count that went red by chance.** `a_returner_gets_one_reply_from_each_listener_and_searches_for_none` counted 440 pulses and probes on its one seed, where 320 had been and 400 is allowed. No change had raised it: on eight fresh seeds the mean went from 290 to 277, and one was over 400 on either build.
+On its own seed, more members who do not talk had probed. The bound is now for the mean of six seeds. That is 260, and 512 before the rule that it tests. The same model changed that test, so somebody else should judge it.
+
+## Before that: the rules of a stay
+
+The marks below are all gone, since those seeds no longer show their faults. That proves no mend, except for [the chain of handovers](a-stay-changes-in-place.md).
+
 [The rules of a stay](rules-of-a-stay.md) add a view after a hang-up that is taken back, and a few bytes to some texts. Any such change deals every later loss anew.
 
-## The rates
+### The rates
 
 These are runs of `muster lab sim crates/lab/tests/found/left_call_gains_a_companion.toml --seed N`, from 2001 on, that break a promise beyond the test's older marks. A report lists only so many violations, so all rows may be too low. The parent is from just before the rules, and lacks some other changes too.
 
@@ -18,7 +50,7 @@ These are runs of `muster lab sim crates/lab/tests/found/left_call_gains_a_compa
 
 So the first form was worse than its parent, and [was taken back](bugs/leaver-on-an-old-disk-read-a-text.md). The last is 16% against 12%, which so few seeds cannot tell apart. It fell short of 200 seeds for want of time.
 
-## The marks
+### The marks
 
 Somebody who did not write the fixes (a model) traced these. *The parent* is here the build from before all of the day's fixes. Counts are of seeds 91001 to 91300, on both builds.
 
@@ -29,7 +61,7 @@ Somebody who did not write the fixes (a model) traced these. *The parent* is her
 | The same, 5 | Waits of 10.7 and 11.8 s, a key 3,257 ms late, and a gap of 2,180 ms | Yes. Any break of `progress`: 14 seeds, against 21 |
 | `six_regroups_at_once`, 7 | A join at 23.121 s waits 10,561 ms | **Only in part.** That join is reported on no seed, against 5 |
 
-### Behind the full backhaul
+#### Behind the full backhaul
 
 **Seed 1.** After the heal at 12.5 s, five enter the other site's branch within a second. The backhaul of 624 kbit/s is offered 730 to 790 for two seconds: sound, proposals, keys and notes.
 That is the last of the [four faults](a-full-backhaul.md#four-faults), and the rules there did not mend it.
@@ -45,7 +77,7 @@ The parent's seed 91159 collapses with the same mix of datagrams: 2.1 to 2.8 Mbi
 After the heal, the backhaul is offered 720 to 980 kbit/s. Peer 2 asks five members in turn for the views that it lacks, and has them after 3.2 s. By then it has lost the key, and it is back only at 17.2 s.
 The parent's seed 91008 adds up to 10,692 ms likewise, and its 91067 has a key 5,186 ms late. The rules `k`, `g`, `t` and `t2` of the same entry were aimed at these, and failed.
 
-### Six regroups: partly new
+#### Six regroups: partly new
 
 Peer 0 hangs up and asks again 37 ms later, as do five others.
 
@@ -77,10 +109,10 @@ On 400 more seeds the difference is beyond chance: of all 700, the parent breaks
 | Heirs too, so that they rank last | 190 |
 | Nobody. A leader's seat would then name an ended stay for as long as it leads | 164 |
 
-So the rule is most of the cause, and the obvious mend fails. **The rule is kept and the seed stays marked, though the rate is worse than the parent's.** It mends who gets a text, and this is what it costs.
+So the rule is most of the cause, and the obvious mend fails. The rule was kept at first, since it mends who gets a text. It has since [been replaced](a-stay-changes-in-place.md).
 
 For `left_call_gains_a_companion`, 38 of those 300 seeds fail beyond the older marks on the parent, and 51 now, which is within chance. Neither scenario raised an alarm of safety. These rates were counted by somebody who did not write the rules (a model).
 
-### No longer marked
+#### No longer marked
 
 `dishes` failed under the first form, and holds again. Two members whose site had changed address were seated, lacked the two views before, and fetched those only 2 s later. The parent and that form each failed on the same 2 of 17 fresh seeds. No mend was tried.

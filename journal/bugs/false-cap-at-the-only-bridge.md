@@ -24,4 +24,4 @@ Seed 6 then holds, but the patch deals it anew from 1.2 s, so that shows nothing
 Three directed scenarios of five peers, with that jitter and up to 10% loss, did not show the fault on any of 650 runs, so there is no test that could prove a mend.
 The patch would deal other pinned seeds anew, and may find real caps later. It is not in the product.
 
-**The mark.** Seed 6 alone is expected to fail, for gaps of up to 840 ms from 16.2 to 17.1 s. Its scenario, seeds and limits are unchanged.
+**The mark** on seed 6 is gone. Later changes of timing dealt that seed again, which proves no mend.

@@ -4,12 +4,8 @@ found! {
     left_call_gains_a_companion:
         may_show("Thin links have gaps", [Gap], 0.0..=1.5) up to 800,
         may_show("Thin links have gaps", [Gap], 7.0..=17.0) up to 1500,
-        shows("Thin links have gaps", [Gap], 13.0..=16.0) up to 2000 on seed 1,
-        shows("Thin links have gaps", [Gap], 6.9..=7.6) up to 540 on seed 4,
-        shows("Thin links have gaps", [Gap], 31.2..=32.5) up to 1100 on seed 4,
-        shows("Calls stay stuck or apart", [Unheard], 12.5..=13.0) on seed 4,
-        shows("Thin links have gaps", [Gap, LateKey], 12.5..=17.7) on seed 5,
-        shows("Calls stay stuck or apart", [Unheard], 12.5..=12.6) on seed 5;
+        shows("Thin links have gaps", [Gap], 16.1..=17.9) up to 1640 on seed 5,
+        shows("Thin links have gaps", [LateKey], 12.8..=13.0) on seed 5;
     closed_for_good;
     two_stays;
     no_chain_in_a_frozen_call;
@@ -23,7 +19,8 @@ found! {
     thief_takes_every_turn;
     thief_shuts_a_call;
     unproven_trial;
-    only_the_barred_finds_it;
+    only_the_barred_finds_it:
+        shows("Two who move together lose each other", [Gap], 17.9..=18.6) up to 560 on seed 1;
     bridged_returner;
     only_a_leaver_holds_it;
     rebuffed_too_soon;

@@ -18,8 +18,7 @@ found! {
     lab_follows_before_its_seat;
     lab_seconds_before_it_is_live;
     lab_seconds_from_both_sides;
-    lab_dropped_follow_a_closing:
-        shows("A bridge between sites is found late", [BridgedGap, Gap], 16.2..=17.1) up to 840 on seed 6;
+    lab_dropped_follow_a_closing;
     lab_regroups_too_soon;
     lab_tickets_of_a_vanished_call;
     lab_all_moved_since_a_closing;

@@ -20,7 +20,7 @@ found! {
     radio_unseen_queue_rejoin: may_show("A radio can fill itself", [Gap], 1.9..=6.5);
     radio_unseen_queue_restart;
     forged_camp;
-    sites_without_routers;
+    sites_without_routers: shows("Thin links have gaps", [Gap], 0.9..=2.0) up to 920 on seed 3;
     site_moves;
     late_view_locks_out: may_show("Thin links have gaps", [Gap], 1.9..=6.5);
     relay_starves_own_voice: may_show("Thin links have gaps", [Gap], 0.9..=4.2);

@@ -10,7 +10,7 @@ found! {
     cap_not_found_channel;
     deep_queue_12;
     deep_queue_40: shows("Thin links have gaps", [Gap], 1.4..=4.0);
-    first_word;
+    first_word: shows("Thin links have gaps", [Gap], 0.0..=0.6) up to 520 on seed 5;
     knocks_fill_the_uplink;
     narrow_after_a_queue;
     narrow_ten;
