@@ -289,7 +289,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [What testers left open in 0.6.0](testers-of-the-sixth-release.md) | measured |
 | [The fault search after the fixes](third-release-search.md) | measured |
 | [Why `progress` broke, by cause](why-progress-broke.md) | measured |
-| [Pinned seeds that the rules of a stay dealt again](pinned-seeds.md) | open |
+| [Pinned seeds that changes of timing have dealt again](pinned-seeds.md) | open |
 | [The alarms of safety that earlier searches had left](alarms-of-secrecy-left-untraced.md) | partly fixed |
 | [The README's commands on a bare machine](a-bare-machine.md) | decided |
 | [A real peer explains itself](a-peer-explains-itself.md) | decided |
