@@ -20,4 +20,5 @@ The second only sorts old news from what we saw. A drop on the wrong side of it 
 - one that catches up so slowly that over a second passes between their drop and its own;
 - a question about another branch's ban, which has no untimed.
 
+Those are by reading, and have no test. In two tries of the first, with a restart 1 s and 4 s after the return, the vote carried.
 The model of witnesses has not been taught this case.
