@@ -63,12 +63,29 @@ The tester found no regression, no lost data and no leak. These three show on al
 
 ## The fixes for old disks and for guests
 
-The first two are holes in those fixes, and **the rest are new with them.**
+The first three are holes in those fixes, and **the rest are new with them.**
 
 | Find | Now |
 | --- | --- |
+| After a recovery or a regroup, a card holder lifts its own tip | **[Open](bugs/recovery-lifts-a-tip.md)** |
 | A leaver whose disk is from before a recovery still reads a later text | **[Open](bugs/recovery-proves-a-leavers-old-disk.md)** |
 | A second deputy's old assignment gets past guests who are alone | **[Open](bugs/second-assignment-gets-past-guests.md)** |
 | After a blackout, a bare majority that regroups declines its own texts | **[Open](bugs/restarted-reader-declines-a-text.md)** |
 | So does a member who restarts through a merge | **[Open](bugs/restarted-reader-declines-a-text.md)** |
 | Guests who are alone refuse somebody whom a deputy has assigned again | **[Open](bugs/guests-refuse-a-new-assignment.md)** |
+
+**What held,** mostly once each.
+
+- The plain leaver on an old disk read no text, in calls of three and five. Intact members got theirs after one or two recoveries.
+- Guests kept the excluded out through a move, a closing, blackouts after a drop, and a new card holder.
+- In three heals of ten with paused speakers, no revoked or expelled returner heard anything, and everybody else heard.
+- On paths of 576 bytes, 16 heals of 5 to 14 peers took 2.1 s at most.
+- Three upgrades from 0.8.0 in mid-call kept a waiting text, an alert and a revocation.
+
+**Leads.**
+
+- A guest who hangs up and rejoins [forgets its tips](bugs/late-guest-lets-the-excluded-in.md).
+- Twice a card holder was not seated among guests within 25 s of their blackout or regroup, which is probably [known](bugs/guests-alone-are-not-found.md).
+- Two of three mixed rounds raised alarms about texts, on the build from before these fixes too. They were not traced.
+
+**Not run:** whether a late bundle carries sound from before a newcomer's seat; walk-ins who are vouched for again; tips through merges; and calls of over 14.

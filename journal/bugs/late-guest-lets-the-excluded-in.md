@@ -2,7 +2,7 @@
 
 Area: secrecy. Status: open.
 
-**Found by** the model that made [guests keep the excluded out](guests-alone-let-the-excluded-in.md), by reading. The simulator shows it. Real processes were not tried.
+**Found by** the model that made [guests keep the excluded out](guests-alone-let-the-excluded-in.md), by reading. The simulator shows it. A tester (a model) saw the same with real processes, in 3 runs of 3, when a guest who had been told hung up and rejoined.
 
 **How it shows.** A deputy revokes a device, which does not heed that. The last card holder hangs up, and three guests keep the device out. A fourth then joins on their ticket.
 The device gets a seat again, **though the three are still there.** They keep their sound from it, but hear it. It hears the fourth. If the three have hung up first, it is alone with the fourth.

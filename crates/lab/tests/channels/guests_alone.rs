@@ -167,3 +167,25 @@ fn but_not_beside_a_frozen_call_nor_before_the_search_has_ended() {
         );
     }
 }
+
+/// Person 3 has hung up, so the recovery does not list it, and the card holder names it to nobody there.
+#[test]
+fn a_recovery_beside_a_card_holder_does_not_make_guests_forget_the_excluded() {
+    let hears = |has_blackout: bool| {
+        let mut site = Incident::by_hand_with(4, "network.delay_ms = 10");
+        site.issue_cards("0,3", &[MED]).commission("0", &[]).show_lan("0,3", 0);
+        site.join_channel("0,3", MED, WithCompany).becomes_call_of("0,3", 5_000);
+        let ticket = site.invite(0);
+        hang_up(site.join("1,2", &ticket).becomes_call_of("0-3", 5_000), 3).make("3", "kill");
+        site.becomes_call_of("0-2", 1_000).assign(0, "3", &[], &[MED]).advance(4_000);
+        has_blackout.then(|| site.restart("0-2", "intact"));
+        hang_up(site.advance(5_000).becomes_call_of("0-2", 9_000), 0).make("0", "kill");
+        site.becomes_call_of("1,2", 5_000).restart("3", "intact").show_lan("1-3", 0);
+        site.join_channel("3", MED, WithCompany).advance(15_000).hears(3, 1)
+    };
+    assert!(!hears(false));
+    let has_heard = hears(true);
+    muster_known::issue("Guests can forget the excluded", "it has heard", || {
+        assert!(!has_heard, "it has heard");
+    });
+}
