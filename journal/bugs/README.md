@@ -169,6 +169,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | --- | --- |
 | [A lapsed walk-in hears for a moment](lapsed-walk-in-hears-a-moment.md) | open |
 | [A guest who comes late lets the excluded back in](late-guest-lets-the-excluded-in.md) | open |
+| [After a recovery, a card holder lifts its own tip](recovery-lifts-a-tip.md) | open |
 | [A second deputy's old assignment gets past guests who are alone](second-assignment-gets-past-guests.md) | open |
 | [Two deputies apart leave somebody on no channel](two-deputies-leave-somebody-on-no-channel.md) | open |
 | [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
