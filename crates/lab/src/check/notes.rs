@@ -207,12 +207,13 @@ impl<'a> Post<'a> {
         known.seats.iter().filter_map(ends).collect()
     }
 
-    /// The restarts after which the peer's first seat was in neither the branch of its disk, nor a recovery of that.
-    /// Nobody can tell those from a leaver's on an old disk.
+    /// The restarts after which the peer's first seat was in neither the branch of its disk, nor a recovery of that
+    /// which listed it. Nobody can tell those from a leaver's on an old disk.
     fn unproved_moves(&self, who: CastIndex) -> impl Iterator<Item = Micros> {
         let (chain, witness) = (self.case.chain, &self.case.cast[who]);
         let recovered = move |branch_id: &BranchId| {
             let first = chain.get(*branch_id, 1).filter(|_| chain.follows_recovery(*branch_id))?;
+            first.view.stay_of(&witness.device)?;
             Some(first.view.charter.ancestors.first()?.0)
         };
         (1..).zip(&witness.part.restarts).filter_map(move |(life, (at, _))| {
