@@ -781,6 +781,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [The lab passed faults, and failed runs that no design could pass](checker-looked-away.md) | fixed |
 | [The checker did not see a scout's yes](checker-missed-a-scouts-yes.md) | fixed |
 | [The checker demanded audio for somebody who had been voted out](checker-owes-the-voted-out-audio.md) | fixed |
+| [The checker took any recovery for proof of a stay](checker-took-any-recovery-for-proof.md) | fixed |
 | [The test of a damaged record failed by chance](damaged-record-test.md) | fixed |
 | [The checker took a return through a closing for a leak](dropped-follow-a-closing.md) | fixed |
 | [The check from outside raised false alarms on a full disk and on full cores](false-alarms-on-full-cores-and-disks.md) | fixed |
