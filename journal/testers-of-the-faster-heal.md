@@ -69,10 +69,10 @@ The first three are holes in those fixes, and **the rest are new with them.**
 | --- | --- |
 | After a recovery or a regroup, a card holder lifts its own tip | **[Open](bugs/recovery-lifts-a-tip.md)** |
 | A leaver whose disk is from before a recovery still reads a later text | **[Open](bugs/recovery-proves-a-leavers-old-disk.md)** |
-| A second deputy's old assignment gets past guests who are alone | **[Open](bugs/second-assignment-gets-past-guests.md)** |
+| A second deputy's old assignment gets past guests who are alone | [Fixed](bugs/second-assignment-gets-past-guests.md) |
 | After a blackout, a bare majority that regroups declines its own texts | **[Open](bugs/restarted-reader-declines-a-text.md)** |
 | So does a member who restarts through a merge | **[Open](bugs/restarted-reader-declines-a-text.md)** |
-| Guests who are alone refuse somebody whom a deputy has assigned again | **[Open](bugs/guests-refuse-a-new-assignment.md)** |
+| Guests who are alone refuse somebody whom a deputy has assigned again | **[Partly fixed](bugs/guests-refuse-a-new-assignment.md)** |
 
 **What held,** mostly once each.
 

@@ -497,7 +497,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [Guests alone are not found](guests-alone-are-not-found.md) | open |
-| [Guests who are alone refuse somebody who is assigned again](guests-refuse-a-new-assignment.md) | open |
+| [Guests who are alone refuse somebody who is assigned again](guests-refuse-a-new-assignment.md) | partly fixed |
 | [A ring by name misses its person, or takes the nearer of two](ring-by-name-goes-wrong.md) | open |
 | [A restored office let a revoked device in](office-ignored-its-own-register.md) | partly fixed |
 | [Another organisation's channel passed for the card's own](another-organisations-channel.md) | fixed |

@@ -22,4 +22,4 @@ A guest who keeps such tips asks each member once for its list, and the first be
 **Cost.** Somebody whom a closing has put back on their card's channel is refused by guests who are alone there, until another card holder comes or a deputy assigns them.
 A guest who came after the last card holder went [knows nothing](late-guest-lets-the-excluded-in.md), and a card holder who holds a plan without that change lifts the tip. A record gains about 110 bytes for each tip.
 
-A tester then found that [a new assignment mostly does not get past](guests-refuse-a-new-assignment.md).
+A tester then found that [a new assignment mostly did not get past](guests-refuse-a-new-assignment.md), and that [an old one could](second-assignment-gets-past-guests.md).

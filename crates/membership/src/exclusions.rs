@@ -121,7 +121,31 @@ impl Exclusions {
                 (self.of_listed(it, &device)?, view.lines.assignment_of((&device).into()));
             Some(Tip { device, organisation, assignment, alias, out: out(device) })
         };
-        seated.chain(gone).filter_map(tip).collect()
+        let mut tips = Vec::from_iter(seated.chain(gone).filter_map(tip));
+        let moved = tips.iter().filter(|tip| tip.out.is_none());
+        for tip in Vec::from_iter(moved.flat_map(|tip| self.for_other_passes(it, tip))) {
+            tips.extend((!tips.contains(&tip)).then_some(tip));
+        }
+        tips
+    }
+
+    /// The same `tip` for its device's card and for each of its assignments, where we would refuse those too.
+    fn for_other_passes(&self, it: Setting, tip: &Tip) -> Vec<Tip> {
+        let Some(channel) = it.channel else { return Vec::new() };
+        let (reading, who) = (self.plan.read(it.notices), (&tip.device, it.issuer(&tip.device)));
+        let passes = reading.assigners(&tip.device, channel).into_iter().map(Some).chain([None]);
+        passes
+            .filter(|by| {
+                reading.excludes(who, it.channel, by.map(|by| reading.grounds(by))).is_some()
+            })
+            .map(|by| by.map(|(deputy, period)| ((&deputy).into(), period)))
+            .map(|assignment| Tip { assignment, ..tip.clone() })
+            .collect()
+    }
+
+    /// See [`muster_org::Reading::pass_back`].
+    pub fn pass_back(&self, it: Setting, device: &DeviceId) -> Option<Pass> {
+        self.plan.read(it.notices).pass_back(device, it.channel?)
     }
 
     /// `device` has shown its card.

@@ -203,8 +203,9 @@ fn so_does_a_guest_who_came_after_the_last_card_holder_had_gone() {
 /// The deputy and peer 1 stay in touch on another channel.
 #[test]
 fn guests_who_are_left_alone_let_in_whom_a_deputy_has_assigned_again() {
-    let is_let_in = |are_alone: bool| {
+    let is_let_in = |(are_alone, was_assigned): (bool, bool)| {
         let mut site = hosting_guests(0, false);
+        was_assigned.then(|| move_off_and_back(&mut site));
         site.assign(0, "0,1", &[DIV], &[]).advance(2 * SOON).assign(0, "1", &[], &[MED]);
         assert_eq!(site.advance(2 * SOON).members(2), [0, 2, 3, 4]);
         are_alone.then(|| site.assign(0, "0", &[], &[MED]).becomes_call_of("2-4", 2 * SOON));
@@ -212,11 +213,32 @@ fn guests_who_are_left_alone_let_in_whom_a_deputy_has_assigned_again() {
         assert!(deeds(site.assign(0, "1", &[MED], &[]).advance(8 * SOON), 1) > held);
         site.members(2).contains(&1)
     };
-    let [beside_a_card, alone] = [false, true].map(is_let_in);
-    assert!(beside_a_card);
+    let [beside_a_card, alone, twice] =
+        [(false, false), (true, false), (true, true)].map(is_let_in);
+    assert!(beside_a_card && alone);
     muster_known::issue("Guests alone can refuse the reassigned", "it is refused", || {
-        assert!(alone, "it is refused");
+        assert!(twice, "it is refused");
     });
+}
+
+fn move_off_and_back(site: &mut Incident) {
+    site.assign(0, "1", &[], &[MED]).advance(500).assign(0, "1", &[MED], &[]);
+    site.advance(SOON).becomes_call_of("0-4", 4 * SOON);
+}
+
+/// Peer 1 holds the assignment, and not the move that has overruled it.
+#[test]
+fn guests_who_are_left_alone_refuse_an_assignment_that_was_overruled() {
+    let mut site = hosting_guests(0, false);
+    move_off_and_back(&mut site);
+    site.split(&["0,2-4", "1"]).assign(0, "1", &[], &[MED]);
+    site.becomes_call_of("0,2-4", 2 * SOON).advance(SOON);
+    site.command(0, muster_node::Peer::leave).unwrap();
+    site.advance(SOON).make("0", "kill").becomes_call_of("2-4", SOON).heal();
+    for _ in 0..40 {
+        assert_eq!(site.advance(SOON / 10).members(2), [2, 3, 4]);
+    }
+    assert!(site.are_apart("2-4", "1"));
 }
 
 /// Peer 2 is off when it is excluded, and comes back on the other deputy's assignment if that one wins.
@@ -237,10 +259,7 @@ fn guests_who_are_left_alone_keep_out_whom_two_deputies_had_assigned() {
         site.restart("2", "intact").show_lan("2-4", 0).go_up("2").advance(3 * SOON).hears(2, 3)
     };
     assert!(!hears(0, false));
-    let leaks = (0..16).find(|seed| hears(*seed, true));
-    muster_known::issue("A second assignment gets past guests", "it has heard", || {
-        assert_eq!(leaks, None, "it has heard");
-    });
+    assert_eq!((0..16).find(|seed| hears(*seed, true)), None, "it has heard");
 }
 
 #[test]

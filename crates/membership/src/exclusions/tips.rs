@@ -28,7 +28,7 @@ pub(crate) struct Tip {
     pub device: DeviceId,
     /// Whose plan that is.
     pub organisation: OrgId,
-    /// That by which it came, unless it came by its card.
+    /// The pass that it may not come by: an assignment, or else its card. Each such pass has a tip.
     pub assignment: Option<Assignment>,
     /// None if it is only off this channel.
     pub out: Option<Out>,
@@ -179,7 +179,9 @@ impl Tips {
 
     /// What each teller calls `device`. They may know of different causes.
     pub fn aliases(&self, device: DeviceId) -> impl Iterator<Item = DeviceId> {
-        self.all().filter(move |it| it.device == device).map(|it| it.alias)
+        let mut last = None;
+        let all = self.all().filter(move |it| it.device == device).map(|it| it.alias);
+        all.filter(move |it| last.replace(*it) != Some(*it))
     }
 
     pub fn is_empty(&self) -> bool {

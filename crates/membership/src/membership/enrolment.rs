@@ -223,8 +223,18 @@ impl Membership {
     /// Whether it would still do so, if `device` were given a seat for this `pass`.
     pub(super) fn plan_refuses(&self, device: &DeviceId, pass: Option<&Pass>) -> bool {
         self.plan_setting().is_some_and(|it| self.enrolment.exclusions.refuses(it, device, pass))
-            || self.tip_about(device).is_some()
-                && self.enrolment.exclusions.tips.refuse(device, pass)
+            || self.enrolment.exclusions.tips.refuse(device, pass)
+                && (self.tip_about(device).is_some()
+                    || pass.is_some() && *device != self.me.0 && !self.has_card(device))
+    }
+
+    /// Guests cannot tell that our card counts again, so we show the assignment that has put us back. Gives whether
+    /// that is a change.
+    pub(super) fn show_pass_back(&mut self) -> bool {
+        let exclusions = &self.enrolment.exclusions;
+        let pass = self.plan_setting().and_then(|it| exclusions.pass_back(it, &self.me.0));
+        let change = self.post.as_mut().zip(pass).filter(|(post, pass)| post.pass != *pass);
+        change.map(|(post, pass)| post.pass = pass).is_some()
     }
 
     /// Whether the plan leaves this device no place here, so that it is to hang up.

@@ -4,7 +4,7 @@ use muster_base::DeviceId;
 
 use super::place::Place;
 use super::{Allowance, Issuer, Plan, alias};
-use crate::{Act, Channel, Deed, MAX_CHANNELS, Notices, Period, Subject};
+use crate::{Act, Channel, Deed, MAX_CHANNELS, Notices, Pass, Period, Subject};
 
 /// A plan, and the office's notices.
 #[derive(Clone, Copy)]
@@ -133,6 +133,22 @@ impl<'a> Reading<'a> {
         let mut all = Vec::from_iter(carded.chain(assigned).take(MAX_CHANNELS));
         all.sort_by_key(|(channel, _)| *channel);
         all
+    }
+
+    /// The pass of the assignment that has put `device` back on `channel`, after a move took it off.
+    pub fn pass_back(self, device: &DeviceId, channel: &Channel) -> Option<Pass> {
+        let (_, deed) = self.channels_of(device, &[]).into_iter().find(|it| it.0 == channel)?;
+        deed?.pass().filter(|_| self.has_moved(device, |it| it.off().contains(channel)))
+    }
+
+    /// The deputy and the period of each assignment of `device` to `channel`, whether it counts or not.
+    pub fn assigners(self, device: &DeviceId, channel: &Channel) -> Vec<(DeviceId, Period)> {
+        let moves = self.plan.0.moves.people.get(device).into_iter().flat_map(|it| &it.all);
+        let given_by = |deed: &Deed| {
+            let (_, on) = deed.act.assignment().filter(|(_, on)| on.channel == *channel)?;
+            Some((deed.by.deputy, on.period))
+        };
+        moves.filter_map(|it| given_by(&it.deed)).collect()
     }
 
     /// Whether `act`, which is yet to be signed, takes its subject off `channel` though they are not on it.
