@@ -170,7 +170,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A lapsed walk-in hears for a moment](lapsed-walk-in-hears-a-moment.md) | open |
 | [A guest who comes late lets the excluded back in](late-guest-lets-the-excluded-in.md) | open |
 | [After a recovery, a card holder lifts its own tip](recovery-lifts-a-tip.md) | open |
-| [A second deputy's old assignment gets past guests who are alone](second-assignment-gets-past-guests.md) | open |
 | [Two deputies apart leave somebody on no channel](two-deputies-leave-somebody-on-no-channel.md) | open |
 | [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
 | [Guests who were left alone let the excluded back in](guests-alone-let-the-excluded-in.md) | partly fixed |
@@ -240,6 +239,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A revoked device played frames after their speaker's warning](revoked-device-played-its-backlog.md) | fixed |
 | [Guests talked on to their revoked host, beside somebody who held the notice](revoked-host-kept-its-guests.md) | fixed |
 | [A new ticket did nothing for a seated guest, until a restart made any ticket do](seated-guest-and-a-new-ticket.md) | fixed |
+| [A second deputy's old assignment gets past guests who are alone](second-assignment-gets-past-guests.md) | fixed |
 | [A second expulsion cleared the expelled's guest](second-expulsion-cleared-a-guest.md) | fixed |
 | [A member without the key kept old secrets without limit](secrets-of-the-keyless.md) | fixed |
 | [A commit with a short path aborted the process](short-commit-path.md) | fixed |
@@ -497,8 +497,8 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [Guests alone are not found](guests-alone-are-not-found.md) | open |
-| [Guests who are alone refuse somebody who is assigned again](guests-refuse-a-new-assignment.md) | partly fixed |
 | [A ring by name misses its person, or takes the nearer of two](ring-by-name-goes-wrong.md) | open |
+| [Guests who are alone refuse somebody who is assigned again](guests-refuse-a-new-assignment.md) | partly fixed |
 | [A restored office let a revoked device in](office-ignored-its-own-register.md) | partly fixed |
 | [Another organisation's channel passed for the card's own](another-organisations-channel.md) | fixed |
 | [A channel heard what was meant for a caller](answer-heard-by-a-channel.md) | fixed |
