@@ -19,19 +19,20 @@ thread_local!(static SIGNATURES: RefCell<Option<Proven>> = const { RefCell::new(
 /// The latest claims that have proved true. A claim is the hash of all that its check reads.
 pub struct Proven {
     most: usize,
-    claims: BTreeSet<Digest>,
+    /// The same claims, but only if they may be too many to look through. It takes more room than they do.
+    index: BTreeSet<Digest>,
     oldest_first: VecDeque<Digest>,
 }
 
 impl Proven {
     /// Remembers the `most` recent claims.
     pub const fn new(most: usize) -> Self {
-        Self { most, claims: BTreeSet::new(), oldest_first: VecDeque::new() }
+        Self { most, index: BTreeSet::new(), oldest_first: VecDeque::new() }
     }
 
     /// Whether `claim` is true. Unless it is known to be, `check` decides.
     pub fn holds(&mut self, claim: Digest, check: impl FnOnce() -> bool) -> bool {
-        let holds = self.claims.contains(&claim) || check();
+        let holds = self.knows(&claim) || check();
         if holds {
             self.insert(claim);
         }
@@ -40,13 +41,26 @@ impl Proven {
 
     /// Remembers a true `claim`, and gives whether it is new.
     pub fn insert(&mut self, claim: Digest) -> bool {
-        let is_new = self.claims.insert(claim);
+        let is_new = !self.knows(&claim);
         if is_new {
-            let excess = self.claims.len().saturating_sub(self.most);
-            self.oldest_first.drain(..excess).for_each(|old| _ = self.claims.remove(&old));
+            let excess = (self.oldest_first.len() + 1).saturating_sub(self.most);
+            self.oldest_first.drain(..excess).for_each(|old| _ = self.index.remove(&old));
             self.oldest_first.push_back(claim);
+            self.index.extend(self.is_indexed().then_some(claim));
         }
         is_new
+    }
+
+    fn is_indexed(&self) -> bool {
+        self.most > EVIDENCE_KEPT
+    }
+
+    fn knows(&self, claim: &Digest) -> bool {
+        if self.is_indexed() {
+            self.index.contains(claim)
+        } else {
+            self.oldest_first.contains(claim)
+        }
     }
 }
 
@@ -88,11 +102,13 @@ mod tests {
 
     #[test]
     fn only_the_latest_true_claims_go_unchecked() {
-        let (mut proven, claim) = (Proven::new(2), |it| Digest([it; 32]));
-        assert!(!proven.holds(claim(0), || false));
-        assert!((1..=3).all(|it| proven.holds(claim(it), || true)));
-        let known = [0, 1, 2, 3].map(|it| proven.holds(claim(it), || false));
-        assert_eq!(known, [false, false, true, true]);
+        for most in [2, EVIDENCE_KEPT + 1] {
+            let (mut proven, claim) = (Proven::new(most), |it: usize| Digest::of("test", &it));
+            assert!(!proven.holds(claim(0), || false));
+            assert!((1..=most + 1).all(|it| proven.holds(claim(it), || true)));
+            let known = [0, 1, 2, most + 1].map(|it| proven.holds(claim(it), || false));
+            assert_eq!(known, [false, false, true, true]);
+        }
     }
 
     #[test]
