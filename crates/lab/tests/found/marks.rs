@@ -30,6 +30,8 @@ pub enum Symptom {
     /// A gap between two who reach each other only through a third.
     BridgedGap,
     LateKey,
+    /// Somebody in reach has lost their seat.
+    Dropped,
     /// A gap that outlasts the limit of `progress`.
     Deaf,
     NoSeat,
@@ -86,6 +88,7 @@ impl Symptom {
             (Promise::Time, "whom a member could relay", Self::BridgedGap),
             (Promise::Time, " missed ", Self::Gap),
             (Promise::Time, " did not change to view ", Self::LateKey),
+            (Promise::Time, ", who was in reach", Self::Dropped),
             (Promise::Progress, " missed ", Self::Deaf),
             (Promise::Progress, " waited for a seat ", Self::NoSeat),
             (Promise::Progress, " to hear ", Self::Unheard),
