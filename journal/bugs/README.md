@@ -352,6 +352,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [The heal of 33/27 starves sixty talkers on six cores](heal-starves-sixty-on-six-cores.md) | partly fixed |
 | [The gap at a heal grew with the machine's load](costly-heal.md) | fixed |
 | [Memory rose after ten minutes of views](memory-rises-with-the-log.md) | fixed |
+| [Remembered evidence took a flood past its bound on memory](remembered-evidence-broke-a-floods-bound.md) | fixed |
 
 ## Sound
 
