@@ -222,5 +222,67 @@ So it may be the measure's: a member who is silent cannot show that it is heard.
 
 ## The fourth table
 
-The question for the same eighty hosts: with a heal that costs a third of what it did, does the whole fleet keep promise 5, and where does its time go now? One machine holds only a fortieth of it at the hosts' load, and there the old build mostly keeps that promise too.
+The question for the same eighty hosts: with a much cheaper heal, does the whole fleet keep promise 5, and where does its time go now? One machine holds only a fortieth of it at the hosts' load, and there the old build mostly keeps that promise too.
 Sixty hosts broke `time` from load alone, and the earlier tables have eighty, so fewer would answer another question. Both builds have [the mended measure](bugs/returner-told-to-stop-talking.md), and take turns.
+
+`53cce0b4` with that measure, and the protocol of `fb7ae3c4`, played seeds 63101 to 63103 on one new set of hosts, in the order new, old, old, new, new, old. Both were release builds. A few pinned seeds of the tests were still red then.
+All six runs kept the promises of safety, and **all six broke `time`.** The second of each build broke `progress` too.
+
+| Each seed, in order | 0.8.0 | 0.9.0 |
+| --- | --- | --- |
+| On the air, ms: typical | 231, 299, 222 | 219, 262, 218 |
+| **The slowest 1%** | **1,551, 1,916, 1,189** | **973, 2,270, 826** |
+| The heal's waits: half | 432, 603, 389 | 371, 478, 364 |
+| 90% | 982, 1,178, 838 | 681, 851, 629 |
+| 99% | 1,806, 2,417, 1,261 | 1,204, 2,219, 885 |
+| The longest wait | 2,297, 4,595, 1,829 | 1,671, 10,482, 1,852 |
+| Waits that never ended | 0, 0, 0 | 2, 0, 0 |
+| The longest gap, ms | 1,680, 2,880, 1,420 | 880, 10,440, 820 |
+| Violations | 158, 1,876, 107 | 7, 1,381, 148 |
+| Those listed in which neither's host lost over a fifth of its time | 98, 52, 32 | 0, 1, 0 |
+| False evictions | 0, 1, 0 | 0, 60, 0 |
+| µs of CPU for each frame | 113, 118, 116 | 91, 96, 92 |
+| % stolen: the median host | 1, 3, 3 | 2, 5, 3 |
+| The worst host | 37, 62, 44 | 35, 67, 61 |
+| % idle in the heal's second: the median host | 15, 20, 12 | 24, 27, 28 |
+
+**The slowest 1% fell by a third in two turns, and was worse in the other.** The aim of 500 ms is missed, and promise 5 is not kept. The waits of 40 s are gone from both builds, so they were the measure's.
+
+**What breaks promise 5 has changed.** A report lists ten violations for each call. Of the new build's 950, all but one involve a host that lost over a fifth of its cores. In its three runs one host accounts for 7 of 7, 841 of 858 and 85 of 85.
+The old build also broke it at the heal between healthy hosts, in every run. That is by host and by whole run, and does not show that the new build would hold with nothing stolen.
+
+In the bad run that host lost 67% of its time, and its peers were dropped and came back. No run of the old build had a host quite so bad, though three of its hosts lost 56 to 59% at once. So **it is not ruled out that a badly starved peer now does worse.** The records were too large to keep.
+
+The middle run of 0.9.0, on seed 63101:
+
+| | `fleet` |
+| --- | --- |
+| On the air, ms: typical; slowest 1% | 219; 973 |
+| Times the limit of 160 | 1.4; 6.1 |
+| *Phases, ms: half; 90%; 99%; last* | |
+| Asked, to proposed | 71; 309; 594; 1,472 |
+| To chosen | 65; 93; 220; 742 |
+| To saved | 34; 73; 248; 843 |
+| To on the air | 44; 75; 259; 826 |
+| *Mean ms of the waits up to 90%; from 90 to 99%; the slowest 1%* | |
+| The whole | 247; 688; 1,220 |
+| Entrant and leader compute or send | 30; 48; 97 |
+| They wait for a core | **43; 338; 536** |
+| The entrant waits for its disk | 14; 62; 116 |
+| Behind an earlier view | 5; 53; 353 |
+| *% of a host's cores: half of the hosts; 90%; the most* | |
+| Computing | 19; 23; 33 |
+| In the kernel | 24; 27; 29 |
+| Receiving | 4.7; 5.0; 5.5 |
+| Idle | 49; 57; 62 |
+| Stolen | 2; 13; 35 |
+| Not idle, in its worst half second | 76; 91; 98 |
+
+**The last were still those of the heal,** but fewer of them: 37 of the slowest 61 began in its second, against 50. One host, which lost 26%, had 12 of those 61 entrants.
+
+### What stands in the way
+
+- **The wait for a core** has halved, from 1,065 ms to 536 in the slowest 1%, and is still the largest part. Over half of a host's busy time is now the kernel's and the tunnels', for 600,000 packets a second that are mostly voice. Fewer signatures cannot touch that.
+- **Asking takes longest:** 698 of the slowest 1%'s 1,220 ms. Nobody is told of a heal, so it waits for a knock, and the leader then [waits for the side](a-side-returns-in-one-view.md). A heal takes 250 to 280 ms in the simulator, and 371 here at the median, against 184 for a join.
+  The heal is a third of all waits, so a p99 of 500 ms needs 97% of them under that, where 90% are now under 681.
+- **A starved host** breaks promise 5 for its own peers. A speaker who gets no core for 600 ms sends nothing, whatever the protocol.
