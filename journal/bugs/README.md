@@ -395,13 +395,12 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | Entry | Status |
 | --- | --- |
 | [An order that all have acknowledged is never complete](count-stays-short.md) | open |
-| [A recovery vouches for a leaver's old disk](recovery-proves-a-leavers-old-disk.md) | open |
+| [A stay's proof comes too late, and a text is declined](late-proof-of-a-stay.md) | open |
 | [A reader who has restarted declines a text that is its own](restarted-reader-declines-a-text.md) | open |
 | [A seated member on an old or empty disk is struck from a text](revived-stay-is-struck.md) | open |
 | [A text is late for a reader behind one bridge](text-is-late-behind-one-bridge.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [An order's count is complete with its sender alone, or never with a recorder](counts-after-the-last-tester.md) | partly fixed |
-| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
 | [The end of a shift swallowed an alert, or a request to stop](acts-during-the-end-of-a-shift.md) | fixed |
@@ -447,6 +446,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A late CAP Update ended its successor](late-update-ended-its-successor.md) | fixed |
 | [A CAP Update that came after its Cancel left its Alert standing](late-update-ended-nothing.md) | fixed |
 | [Somebody who had hung up was on every roll call as missing](leaver-listed-as-missing.md) | fixed |
+| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | fixed |
 | [A leaver read a text from a frozen call](leaver-read-a-text-from-a-frozen-call.md) | fixed |
 | [The death of an order's sender filled the Wi-Fi](lost-sender-started-a-storm.md) | fixed |
 | [A cancel on one channel took another channel's alert off the map](map-cancels-another-alert.md) | fixed |
@@ -467,6 +467,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [An urgent press stood twice, after its cancel, or not at all](presses-doubled-misplaced-and-missing.md) | fixed |
 | [A reader is struck for a seat that it never took](reader-struck-for-an-unsaved-seat.md) | fixed |
 | [Real CAP messages were refused, garbled or cut](real-cap-messages-failed.md) | fixed |
+| [A recovery vouches for a leaver's old disk](recovery-proves-a-leavers-old-disk.md) | fixed |
 | [An urgent press that was refused raised no alert](refused-urgent-raised-no-alert.md) | fixed |
 | [A roll call came back to its caller without its names](roll-call-came-back-without-names.md) | fixed |
 | [A new card, or a handset's removal, left a roll call that nobody could end](roll-call-outlived-its-caller.md) | fixed |

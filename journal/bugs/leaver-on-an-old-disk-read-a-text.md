@@ -1,6 +1,6 @@
 # A leaver on an old disk read a later text
 
-Area: messages. Status: partly fixed.
+Area: messages. Status: fixed.
 
 **Found by** a tester (a model). It was a known issue of 0.8.0.
 
@@ -12,7 +12,7 @@ Area: messages. Status: partly fixed.
 
 **Fix.** The device keeps its one stay, and remembers that it could not prove it.
 
-- A stay from the disk is proved once its own branch seats it again, a recovery of that lists it, or half of that branch are heard first-hand with no later view.
+- A stay from the disk is proved once its own branch seats it again, or half of that branch are heard first-hand with no later view. A recovery of it can do either in its place.
 - If it moves before that, it is *unproved*. That is saved, and goes along with every later move, until a hang-up or a proof from the branch that it has left.
 - An unproved reader declines a text, and its sender is told, unless it was present at the writing, or the text was written under a view that has seated it since the restart. It keeps the first such view of its last four branches. No clock is asked.
 
@@ -32,4 +32,4 @@ Area: messages. Status: partly fixed.
 
 **What no design can do.** A hang-up that the disk's own branch never recorded leaves no trace there. And the text does reach the leaver's device, which throws it away: an altered program could keep it, as it could claim an intact disk.
 
-Testers then found [a hole in it](recovery-proves-a-leavers-old-disk.md), and that [it costs more](restarted-reader-declines-a-text.md) than is said above.
+Testers then found [a hole in it](recovery-proves-a-leavers-old-disk.md), now mended, and that [it costs more](restarted-reader-declines-a-text.md) than is said above.

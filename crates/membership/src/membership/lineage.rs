@@ -97,7 +97,7 @@ impl Membership {
 
     /// Asks for a seat with the stay that the person has in their `own` branch.
     pub fn bring_stay(&mut self, own: &Self) {
-        let stay = own.stay_to_carry();
+        let stay = own.notes.stay.carried_to(self.branch_id, own.me.1, !own.intent.wants_in());
         if self.notes.stay.current() != stay.current() {
             self.notes.stay = stay;
             self.save_notes();

@@ -158,7 +158,7 @@ impl Membership {
         let is_patient = tracker.is_patient(now);
         match progress {
             Progress::Arrived(first) => {
-                self.notes.stay.confirm_by_recovery(first.stay_of(&self.me.0));
+                self.notes.stay.note_recovery(first.branch_id(), first.stay_of(&self.me.0));
                 // The answerer may be anybody, so only the view is believed.
                 let way = self.ticket_to(from, answer).without_secret();
                 let mut ticket = way.proven_from(first.number, first.print());

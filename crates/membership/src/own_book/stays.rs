@@ -33,6 +33,9 @@ pub struct OwnStay {
     /// Only our disk speaks for it, until the branch that saved it seats us again or confirms it.
     #[serde(skip)]
     is_recalled: bool,
+    /// A recovery of that branch which began with it. That can do either in its place.
+    #[serde(skip)]
+    heir: Option<BranchId>,
     /// Set if it has moved before that, so that nobody can tell whether it had ended. It is saved as an item of its own.
     #[serde(skip)]
     pub(crate) unproved: Option<Returns>,
@@ -75,10 +78,23 @@ impl OwnStay {
     /// What a relative gets, from a branch in which we are in this `life`, and perhaps `have_hung_up`.
     pub fn carried(&self, life: Incarnation, have_hung_up: bool) -> Self {
         let unproved = if self.is_recalled { Some(Returns::default()) } else { self.unproved };
-        let mut carried =
-            Self { wanted: Some(self.current()), is_recalled: false, unproved, ..*self };
+        let mut carried = Self {
+            wanted: Some(self.current()),
+            is_recalled: false,
+            heir: None,
+            unproved,
+            ..*self
+        };
         have_hung_up.then(|| carried.renew(life));
         carried
+    }
+
+    /// The same for the branch `to`. If that is the heir, the stay is as open to proof there as it is here.
+    pub fn carried_to(&self, to: BranchId, life: Incarnation, have_hung_up: bool) -> Self {
+        match self.is_recalled && self.heir == Some(to) && !have_hung_up {
+            true => Self { wanted: Some(self.current()), ..*self },
+            false => self.carried(life, have_hung_up),
+        }
     }
 
     /// The person asks again after a hang-up. That may have been recorded anywhere, so its stay is over.
@@ -93,9 +109,10 @@ impl OwnStay {
         self.is_recalled = self.is_recalled && 2 * level.count() < seats;
     }
 
-    /// The same once a recovery of its branch has us `listed` in it. That has every hang-up that was recorded.
-    pub fn confirm_by_recovery(&mut self, listed: Option<StayId>) {
-        self.is_recalled &= listed != Some(self.current());
+    /// Notes a `recovery` of its branch, whose first view has us `listed`. That has every hang-up until then, but
+    /// none since, and so is no proof yet.
+    pub fn note_recovery(&mut self, recovery: BranchId, listed: Option<StayId>) {
+        self.heir = (listed == Some(self.current())).then_some(recovery);
     }
 
     /// Whether the person is sure to have been in this stay when a text was `written`, if a view listed it then.
@@ -131,6 +148,10 @@ impl OwnStay {
         let before = (self.wanted, self.listed, self.unproved);
         if listed.is_some() && listed != self.listed {
             self.former = std::mem::replace(&mut self.listed, listed);
+        }
+        // The heir grants whichever stay is brought, so its seat proves only one that it has gone on listing.
+        if self.is_recalled && self.heir == Some(place.0) && listed != Some(self.current()) {
+            (self.is_recalled, self.unproved) = (false, Some(Returns::default()));
         }
         // An old disk has brought it here from a relative.
         (left.is_some() && left == self.wanted).then(|| self.renew(life));

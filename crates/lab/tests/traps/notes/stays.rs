@@ -239,8 +239,24 @@ fn a_text_misses_a_leaver_whose_disk_is_from_before_a_recovery() {
     call.make("4", "leave").advance(4_000).make("0", "text").advance(500).split(&["0,4", "1-3"]);
     call.make("4", "join").advance(100).restart("4", "old").advance(8_000);
     call.make("0", "regroup").advance(1_000).make("4", "regroup").becomes_call_of("0,4", 9_000);
-    call.advance(12_000);
-    muster_known::issue("A leaver's old disk can take a text", "it has read", || {
-        assert!(texts(&mut call, 4).is_empty(), "it has read");
-    });
+    is_only_offered(call, 4);
+}
+
+/// The recovery that has recorded the hang-up seats the leaver again, which proves nothing of the time between.
+#[test]
+fn a_recovery_s_seat_does_not_vouch_for_a_stay_that_has_ended_there() {
+    for regroups in [false, true] {
+        let mut call = Incident::with_members(5);
+        call.make("4", "snapshot").restart("0-4", "intact").advance(3_000);
+        call.becomes_call_of("0-4", 9_000).advance(2_000).split(&["0", "1-4"]).advance(4_000);
+        call.make("4", "leave").advance(4_000).make("0", "text").advance(500);
+        call.make("4", "join").restart("4", "old").becomes_call_of("1-4", 20_000);
+        if regroups {
+            call.split(&["0,4", "1-3"]).advance(8_000).make("0", "regroup").advance(1_000);
+            call.make("4", "regroup").becomes_call_of("0,4", 9_000);
+        } else {
+            call.heal().becomes_call_of("0-4", 20_000);
+        }
+        assert!(texts(call.advance(12_000), 4).is_empty(), "{regroups}");
+    }
 }
