@@ -13,11 +13,11 @@ The changes that mend promise 5 at a heal dealt every seed again. A developer (a
 | `only_the_barred_finds_it`, 1 | A gap of 560 ms | 6 | 2 |
 | `sites_without_routers`, 3 | Gaps of up to 920 ms from 1 s | 1 | 3 |
 | `first_word`, 5 | A gap of 520 ms | 17 | 16 |
-| `expel_no_multicast`, 7 | Gaps of up to 940 ms from 4.4 s | 3 | 3 |
+| `expel_no_multicast`, 7 | Gaps of up to 1,000 ms from 4.4 s | 3 | 3 |
 | `quiet_81_no_multicast`, 6 | The drop of somebody in reach | 16, none by a drop | 13, one by a drop |
 | `a_camp_on_slow_links_keeps_hearing_when_multicast_stops_just_after_two_have_gone`, 2 | A gap of 520 ms | 0 of 204, and the same gap on seed 1216 | 1 of 204 |
 
-The last row's seeds are 1007 to 1210, and its parent is `138a0117`, which has none of those changes.
+A report lists only ten violations of each promise, so both counts of the first row may be too low. The last row's seeds are 1007 to 1210, and its parent is `138a0117`, which has none of those changes.
 
 **No new mend was tried on any but the first.** They showed only in the last half hour, when any change would have dealt all seeds again. The attempts below are older.
 
@@ -25,7 +25,7 @@ The last row's seeds are 1007 to 1210, and its parent is `138a0117`, which has n
 - **`only_the_barred_finds_it`.** The hub and a listener change address together, and the hub begins to talk 14 ms later. The listener has no stream to miss. It writes to the hub at its next beat, after 430 ms, and to anybody else only after 580, so until then nobody knows where it is. [The mends for two who move](bugs/movers-lose-each-other.md) begin at a stall, and so miss this.
 - **`sites_without_routers`.** Four restart, two at each site. For half a second the backhaul of 1 Mbit/s is offered 1,580 kbit/s: voice, the proposal, Welcomes and other control. [Downloads by site](downloads-by-site.md) and the rules for [a full backhaul](a-full-backhaul.md#the-rules) were aimed at that, and failed.
 - **`first_word`.** 56 begin to talk at once. One talker offers its uplink of 1 Mbit/s twice that in the first 100 ms, and about that much for half a second, all in signed bundles. One listener misses 520 ms of it. [Two](trees-by-cost.md) [rules](relays-that-lead-nowhere.md) have shortened that gap, and left it little to spare.
-- **`expel_no_multicast`.** The vote and its view come on top of two talks, and the air is 90% full for two seconds. Listeners then report and search, which adds some 900 datagrams in a second, and one talker loses up to 940 ms. The parent's seed 5127 has 700 ms at the same moment. [Three](bugs/tries-without-a-budget.md) [earlier](a-bridge-comes-back.md) [rules](one-download.md) made it rarer.
+- **`expel_no_multicast`.** The vote and its view come on top of two talks, and the air is 90% full for two seconds. Listeners then report and search, which adds some 900 datagrams in a second, and one talker loses up to a second. The parent's seed 5127 has 700 ms at the same moment. [Three](bugs/tries-without-a-budget.md) [earlier](a-bridge-comes-back.md) [rules](one-download.md) made it rarer.
 - **`quiet_81_no_multicast`.** The air is 89% full at 21 s. The lead passes from peer 0 at 25.3 s, and it is dropped at 28.7 s and back 0.9 s later. **This is the weakest mark.** The parent's radio fills as often, but it dropped nobody on those 200 seeds. [Why it fills](bugs/quiet-call-fills-a-radio.md) is still not traced, though [one cause was mended](trees-by-cost.md). The mark needed a new symptom, `Dropped`.
 - **The camp on slow links.** Multicast stops, and a talker turns to unicast after 280 ms. No arrival of its first three bundles is recorded at one listener, on links that lose 4%. [Earlier rules](bridges.md) shortened this gap from 720 ms.
 

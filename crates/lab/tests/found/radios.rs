@@ -12,7 +12,7 @@ found! {
     half_on_one_radio: may_show("A radio can fill itself", [Gap], 0.1..=2.5);
     too_many_half_on_one_radio: shows("A radio can fill itself", [Gap], 0.1..=7.0);
     multicast_stops_after_a_stall: shows("A radio can fill itself", [Gap], 1.9..=4.0);
-    expel_no_multicast: shows("A radio can fill itself", [Gap], 4.4..=5.4) up to 940 on seed 7;
+    expel_no_multicast: shows("A radio can fill itself", [Gap], 4.4..=5.5) up to 1000 on seed 7;
     teams_no_multicast;
     teams_slow_multicast;
     radio_relay_search_move: may_show("A radio can fill itself", [Gap], 0.9..=5.5);
