@@ -67,7 +67,7 @@ The first three are holes in those fixes, and **the rest are new with them.**
 
 | Find | Now |
 | --- | --- |
-| After a recovery or a regroup, a card holder lifts its own tip | **[Open](bugs/recovery-lifts-a-tip.md)** |
+| After a recovery or a regroup, a card holder lifts its own tip | [Fixed](bugs/recovery-lifts-a-tip.md) |
 | A leaver whose disk is from before a recovery still reads a later text | [Fixed](bugs/recovery-proves-a-leavers-old-disk.md) |
 | A second deputy's old assignment gets past guests who are alone | [Fixed](bugs/second-assignment-gets-past-guests.md) |
 | After a blackout, a bare majority that regroups declines its own texts | **[Open](bugs/restarted-reader-declines-a-text.md)** |

@@ -169,7 +169,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | --- | --- |
 | [A lapsed walk-in hears for a moment](lapsed-walk-in-hears-a-moment.md) | open |
 | [A guest who comes late lets the excluded back in](late-guest-lets-the-excluded-in.md) | open |
-| [After a recovery, a card holder lifts its own tip](recovery-lifts-a-tip.md) | open |
 | [Two deputies apart leave somebody on no channel](two-deputies-leave-somebody-on-no-channel.md) | open |
 | [Old disks close a call with a device that they had expelled](bar-lost-with-old-disks.md) | partly fixed |
 | [Guests who were left alone let the excluded back in](guests-alone-let-the-excluded-in.md) | partly fixed |
@@ -227,6 +226,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [Old notices held up a new one for minutes](old-notices-hold-up-a-new-one.md) | fixed |
 | [The 513th bar lifted the first](oldest-bar-forgotten.md) | fixed |
 | [A member that learnt of its own revocation froze a small call](own-notice-froze-a-call.md) | fixed |
+| [After a recovery, a card holder lifts its own tip](recovery-lifts-a-tip.md) | fixed |
 | [A regroup cancelled a ticket from after a revocation](regroup-cancelled-a-fresh-ticket.md) | fixed |
 | [A regrouper missed a revocation](regrouper-missed-a-revocation.md) | fixed |
 | [A thief's word was taken for an ancestor that the charter no longer listed](remote-ancestor-on-trust.md) | fixed |

@@ -12,8 +12,8 @@ use std::time::Duration;
 use muster_base::{DeviceId, Digest, Time, ms};
 use muster_org::{Channel, Credential, Grounds, Issuer, Notices, OrgId, Out, Pass, Plan, Summary};
 
+use self::tips::{Assignment, Telling, Tips};
 pub(crate) use self::tips::{Pair, Tip, TipList};
-use self::tips::{Telling, Tips};
 use crate::View;
 
 /// How long an excluded member has to hang up, or to show a new pass, before a leader asks for its drop.
@@ -116,31 +116,47 @@ impl Exclusions {
         let gone = view.absent.iter().map(|gone| gone.device);
         // Guests are warned of a notice with the notice itself.
         let out = |device| self.out(it, &device).filter(|why| *why != Out::Noticed);
-        let tip = |device| {
-            let (alias, assignment) =
-                (self.of_listed(it, &device)?, view.lines.assignment_of((&device).into()));
-            Some(Tip { device, organisation, assignment, alias, out: out(device) })
+        let tip = |device, assignment, alias| Tip {
+            device,
+            organisation,
+            assignment,
+            alias,
+            out: out(device),
         };
-        let mut tips = Vec::from_iter(seated.chain(gone).filter_map(tip));
+        let by_line = |device| {
+            Some(tip(
+                device,
+                view.lines.assignment_of((&device).into()),
+                self.of_listed(it, &device)?,
+            ))
+        };
+        let mut tips = Vec::from_iter(seated.chain(gone).filter_map(by_line));
         let moved = tips.iter().filter(|tip| tip.out.is_none());
-        for tip in Vec::from_iter(moved.flat_map(|tip| self.for_other_passes(it, tip))) {
-            tips.extend((!tips.contains(&tip)).then_some(tip));
+        let moved = Vec::from_iter(moved.map(|tip| (tip.device, Some(tip.alias))));
+        let asked = self.telling.list.judged.iter();
+        let unlisted = asked.filter(|it| view.seat(it).is_none() && view.absentee(it).is_none());
+        for (device, known) in unlisted.map(|it| (*it, None)).chain(moved) {
+            for (assignment, alias) in self.refused_passes(it, &device) {
+                let tip = tip(device, assignment, known.unwrap_or(alias));
+                tips.extend((!tips.contains(&tip)).then_some(tip));
+            }
         }
         tips
     }
 
-    /// The same `tip` for its device's card and for each of its assignments, where we would refuse those too.
-    fn for_other_passes(&self, it: Setting, tip: &Tip) -> Vec<Tip> {
-        let Some(channel) = it.channel else { return Vec::new() };
-        let (reading, who) = (self.plan.read(it.notices), (&tip.device, it.issuer(&tip.device)));
-        let passes = reading.assigners(&tip.device, channel).into_iter().map(Some).chain([None]);
-        passes
-            .filter(|by| {
-                reading.excludes(who, it.channel, by.map(|by| reading.grounds(by))).is_some()
-            })
-            .map(|by| by.map(|(deputy, period)| ((&deputy).into(), period)))
-            .map(|assignment| Tip { assignment, ..tip.clone() })
-            .collect()
+    /// Which of the card and the assignments of `device` we would refuse, and why.
+    fn refused_passes(
+        &self,
+        it: Setting,
+        device: &DeviceId,
+    ) -> Vec<(Option<Assignment>, DeviceId)> {
+        let (reading, who) = (self.plan.read(it.notices), (device, it.issuer(device)));
+        let assigners = it.channel.into_iter().flat_map(|it| reading.assigners(device, it));
+        let refuse = |by: Option<_>| {
+            let alias = reading.excludes(who, it.channel, by.map(|by| reading.grounds(by)))?;
+            Some((by.map(|(deputy, period)| ((&deputy).into(), period)), alias))
+        };
+        assigners.map(Some).chain([None]).filter_map(refuse).collect()
     }
 
     /// See [`muster_org::Reading::pass_back`].

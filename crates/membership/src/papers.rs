@@ -53,8 +53,8 @@ pub(crate) enum Papers {
     Tips(muster_org::OrgId, TipList),
     /// The sender has had the list with this number.
     Tipped(u32),
-    /// The sender keeps tips whose teller has gone, and asks for the receiver's.
-    AnyTips,
+    /// The sender keeps tips whose teller has gone, and asks for the receiver's about these devices.
+    AnyTips(Vec<DeviceId>),
 }
 
 /// Some of a set of notices, and where the receiver should go on from, unless that was all.

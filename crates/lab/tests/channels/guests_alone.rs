@@ -168,7 +168,7 @@ fn but_not_beside_a_frozen_call_nor_before_the_search_has_ended() {
     }
 }
 
-/// Person 3 has hung up, so the recovery does not list it, and the card holder names it to nobody there.
+/// Person 3 has hung up, so the recovery does not list it.
 #[test]
 fn a_recovery_beside_a_card_holder_does_not_make_guests_forget_the_excluded() {
     let hears = |has_blackout: bool| {
@@ -184,8 +184,5 @@ fn a_recovery_beside_a_card_holder_does_not_make_guests_forget_the_excluded() {
         site.join_channel("3", MED, WithCompany).advance(15_000).hears(3, 1)
     };
     assert!(!hears(false));
-    let has_heard = hears(true);
-    muster_known::issue("Guests can forget the excluded", "it has heard", || {
-        assert!(!has_heard, "it has heard");
-    });
+    assert!(!hears(true), "it has heard");
 }

@@ -20,7 +20,7 @@ const REPEAT: Duration = ms(500);
 const MAX_TIPS: usize = 2 * crate::MAX_MEMBERS;
 
 /// A deputy, and a period.
-type Assignment = (DevicePrint, u16);
+pub(super) type Assignment = (DevicePrint, u16);
 
 /// One device that the plan keeps out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub(crate) struct Tip {
 pub(crate) struct TipList {
     pub number: u32,
     pub tips: Vec<Tip>,
+    /// Whom guests have asked about, oldest first. It speaks only for those, and for those whom the view lists.
+    pub judged: Vec<DeviceId>,
 }
 
 /// A teller and a guest, for as long as both keep their seats. Only so long does the one correct what it has told the other.
@@ -87,7 +89,7 @@ impl Telling {
         is_ours: bool,
     ) -> Vec<Incarnation> {
         if self.list.tips != tips {
-            self.list = TipList { number: self.list.number + 1, tips };
+            (self.list.number, self.list.tips) = (self.list.number + 1, tips);
         }
         self.sent.retain(|voice, sent| guests.iter().any(|it| (it.0, it.1) == (*voice, sent.2)));
         let number = self.list.number;
@@ -101,9 +103,16 @@ impl Telling {
         guests.into_iter().map(|(voice, ..)| voice).collect()
     }
 
-    /// A guest wants our list, even if that is empty.
-    pub fn handle_question(&mut self, from: Incarnation, pair: Pair) {
-        self.list.number = self.list.number.max(1);
+    /// A guest wants our word `about` some devices, even if that is an empty list.
+    pub fn handle_question(&mut self, from: Incarnation, pair: Pair, about: &[DeviceId]) {
+        let TipList { number, judged, .. } = &mut self.list;
+        for device in about.iter().take(MAX_TIPS) {
+            if !judged.contains(device) {
+                judged.push(*device);
+                *number += 1;
+            }
+        }
+        judged.drain(..judged.len().saturating_sub(MAX_TIPS));
         self.sent.insert(from, (0, None, pair));
     }
 
@@ -113,7 +122,7 @@ impl Telling {
 }
 
 impl Tips {
-    /// Takes a member's list, which replaces what its organisation's people have left behind. One whom we shut out
+    /// Takes a member's list, which replaces what its organisation's people have said of those whom it speaks for. One whom we shut out
     /// can only take back what it has said.
     pub fn take(
         &mut self,
@@ -128,8 +137,17 @@ impl Tips {
         if held.number <= list.number {
             list.tips.retain(|it| it.device != teller && (is_believed || held.tips.contains(it)));
             list.tips.truncate(MAX_TIPS);
+            list.judged.truncate(MAX_TIPS);
+            let is_judged = |it: &Tip| {
+                view.seat(&it.device).is_some()
+                    || view.absentee(&it.device).is_some()
+                    || list.judged.contains(&it.device)
+            };
+            self.kept
+                .retain(|it| !(is_believed && it.organisation == organisation && is_judged(it)));
+            let unjudged = Vec::from_iter(held.tips.extract_if(.., |it| !is_judged(it)));
             *held = list;
-            self.kept.retain(|it| !is_believed || it.organisation != organisation);
+            self.keep(unjudged);
         }
     }
 
@@ -163,6 +181,11 @@ impl Tips {
         }
         self.asked.retain(|it| it.lasts(view));
         members.filter(|it| self.asked.insert(Pair::of(view, [it.0, me]))).map(|it| it.1).collect()
+    }
+
+    /// Whom they are asked about.
+    pub fn in_doubt(&self) -> Vec<DeviceId> {
+        Vec::from_iter(BTreeSet::from_iter(self.kept.iter().map(|it| it.device)))
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Tip> {

@@ -164,7 +164,8 @@ impl Membership {
         let others = others.filter(|it| it.in_touch && it.status.view == view.number);
         let members = others.map(|it| (it.device, it.voice));
         for member in self.enrolment.exclusions.tips.poll(view, self.me.0, members) {
-            self.send(now, net, member, Message::Papers(Papers::AnyTips));
+            let about = self.enrolment.exclusions.tips.in_doubt();
+            self.send(now, net, member, Message::Papers(Papers::AnyTips(about)));
         }
     }
 
@@ -473,10 +474,11 @@ impl Membership {
             Papers::Tips(of, list) => {
                 return self.handle_tips(now, net, (device, from), (of, list));
             }
-            Papers::AnyTips => {
-                let pair = self.view().map(|view| Pair::of(view, [self.me.0, device]));
+            Papers::AnyTips(about) => {
+                let view = self.view().filter(|view| view.seat(&device).is_some());
+                let pair = view.map(|view| Pair::of(view, [self.me.0, device]));
                 let telling = &mut self.enrolment.exclusions.telling;
-                return pair.into_iter().for_each(|it| telling.handle_question(from, it));
+                return pair.into_iter().for_each(|it| telling.handle_question(from, it, &about));
             }
             Papers::Tipped(number) => {
                 return self.enrolment.exclusions.telling.handle_receipt(from, number);
@@ -525,7 +527,7 @@ impl Membership {
             | Papers::Share(_)
             | Papers::Shared(..)
             | Papers::Tips(..)
-            | Papers::AnyTips
+            | Papers::AnyTips(_)
             | Papers::Tipped(_)
             | Papers::NoCard => {}
         }
