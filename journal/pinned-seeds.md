@@ -29,7 +29,7 @@ A report lists only ten violations of each promise, so both counts of the first 
 - **`quiet_81_no_multicast`.** The air is 89% full at 21 s. The lead passes from peer 0 at 25.3 s, and it is dropped at 28.7 s and back 0.9 s later. **This is the weakest mark.** The parent's radio fills as often, but it dropped nobody on those 200 seeds. [Why it fills](bugs/quiet-call-fills-a-radio.md) is still not traced, though [one cause was mended](trees-by-cost.md). The mark needed a new symptom, `Dropped`.
 - **The camp on slow links.** Multicast stops, and a talker turns to unicast after 280 ms. No arrival of its first three bundles is recorded at one listener, on links that lose 4%. [Earlier rules](bridges.md) shortened this gap from 720 ms.
 
-**Two alarms of `integrity`,** in those 400 runs of `left_call_gains_a_companion`, each have a text's count with a smaller total than the checker expects. Seed 5095, on the parent, is not traced. On seed 5145 [a restarted reader declines the text](bugs/restarted-reader-declines-a-text.md). Neither is pinned or marked.
+**Two alarms of `integrity`,** in those 400 runs of `left_call_gains_a_companion`, each have a text's count with a smaller total than the checker expects. Seed 5095, on the parent, is not traced. On seed 5145 [a restarted reader declines the text](bugs/late-proof-of-a-stay.md). Neither is pinned or marked.
 A third was on a pinned seed, and [was the checker's](bugs/checker-took-any-recovery-for-proof.md).
 
 **A count that went red by chance.** `a_returner_gets_one_reply_from_each_listener_and_searches_for_none` counted 440 pulses and probes on its one seed, where 320 had been and 400 is allowed. No change had raised it: on eight fresh seeds the mean went from 290 to 277, and one was over 400 on either build.
