@@ -143,6 +143,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [Real machines, and the fleet](real-machines.md) | measured |
 | [The rivals on one channel](rivals-on-the-air.md) | measured |
 | [The second release's figures](second-release-figures.md) | measured |
+| [The faster heal, measured](the-faster-heal-measured.md) | measured |
 | [Six batches of changes, compared together](the-last-batch.md) | measured |
 | [What the slowest 1% of joins wait for](the-slowest-joins.md) | measured |
 | [Where the time goes](where-the-time-goes.md) | measured |
