@@ -33,7 +33,7 @@ A report lists only ten violations of each promise, so both counts of the first 
 A third was on a pinned seed, and [was the checker's](bugs/checker-took-any-recovery-for-proof.md).
 
 **A count that went red by chance.** `a_returner_gets_one_reply_from_each_listener_and_searches_for_none` counted 440 pulses and probes on its one seed, where 320 had been and 400 is allowed. No change had raised it: on eight fresh seeds the mean went from 290 to 277, and one was over 400 on either build.
-On its own seed, more members who do not talk had probed. The bound is now for the mean of six seeds. That is 260, and 512 before the rule that it tests. The same model changed that test, so somebody else should judge it.
+On its own seed, more members who do not talk had probed. The bound is now for the mean of six seeds. That is 260, and 512 before the rule that it tests. Its judge (a model) found that weaker than before, so the bound on the mean is now 320.
 
 ## Before that: the rules of a stay
 

@@ -112,6 +112,13 @@ fn a_key_that_outlives_its_view_is_caught() {
 }
 
 #[test]
+fn an_alert_that_an_old_disk_revives_is_not_raised_again_and_again() {
+    muster_known::issue("An old disk can repeat an alert", "changed its kind unnoticed", || {
+        Lab::start(&["search", "--seed=30000281100763", "--max-peers=12"]).ends_with(0);
+    });
+}
+
+#[test]
 fn a_search_outlives_a_seed_that_runs_too_long_and_its_shares_add_up() {
     let out = tempdir().unwrap();
     let files = ["a.json", "b.json"].map(|name| out.path().join(name));

@@ -25,3 +25,5 @@ Minutes earlier, 0.6.0 had 400 and 320 ms on seed 1. Three runs of that seed wit
 **The simulator shows it too.** With `--computing 4` the longest gaps of two seeds were 180 and 280 ms, with 8 they were 1,000 and 220, and with 12 both broke `time`.
 
 **What might mend it.** A limit on the work of a wake, so that voice goes between the checks of two certificates. The state machine does all that it can in one call, so that is a change of its contract. It was not tried.
+
+**Since then** the heal has become [much cheaper](../the-faster-heal-measured.md), and that entry has the gaps that are left on starved cores.

@@ -58,7 +58,7 @@ fn a_returner_gets_one_reply_from_each_listener_and_searches_for_none() {
     // 63 streams begin, and the hub beats briskly for a second. Each turn of talk and each lost bulletin
     // adds to that by chance, so the bound is for the mean.
     let pulses = works.each_ref().map(|it| sent(it, &["Pulse", "Probe", "Challenge", "Echo"]));
-    assert!(pulses.iter().sum::<i64>() < 400 * pulses.len() as i64, "{pulses:?}");
+    assert!(pulses.iter().sum::<i64>() < 320 * pulses.len() as i64, "{pulses:?}");
 }
 
 #[test]
