@@ -6,6 +6,7 @@ mod guests;
 mod lures;
 #[path = "../../../membership/src/tests/mangle.rs"]
 mod mangle;
+mod stale;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -240,32 +241,6 @@ impl Site {
         let is_live =
             |status: &CallStatus| status.branch_id == branch_id && status.phase == Phase::Live;
         self.peers.iter().all(|peer| peer.status(self.now).iter().any(is_live))
-    }
-}
-
-#[test]
-fn a_stale_ticket_that_a_stranger_leads_to_a_successor_sends_no_audio_until_it_is_confirmed() {
-    for (issuer, is_heard) in [(0, false), (1, true)] {
-        let mut site = Site::new(0);
-        let branch_id = site.peers[0].start_call(site.now, name(0), false);
-        site.advance(TICK);
-        let first = site.peers[0].invite(site.now, branch_id).unwrap();
-        site.peers[1].join(site.now, &first);
-        site.advance(600);
-        let ticket = site.peers[issuer].invite(site.now, branch_id).unwrap();
-        site.sides[0] = 1;
-        site.advance(2_000);
-        let successor = site.peers[1].regroup(site.now, branch_id).unwrap();
-        site.peers[2].join(site.now, &ticket);
-        site.advance(1_500);
-        let hears = |site: &mut Site| {
-            site.tally.frames = [0; PEERS];
-            site.advance(200);
-            [1, 2].map(|listener| site.tally.frames[listener] > 0)
-        };
-        assert_eq!(hears(&mut site), [is_heard, true]);
-        site.peers[2].press(site.now, successor, site.now);
-        assert_eq!(hears(&mut site), [true, true]);
     }
 }
 
