@@ -275,6 +275,7 @@ written, and uses [the code's words](../crates/README.md) of that day. The manua
 | [The search and the checks after the first fixes of 0.9.0](ninth-release-search.md) | measured |
 | [The promises, checked from outside](promise-check.md) | measured |
 | [Races that a slow disk and a lagging page showed](races-found-by-lag.md) | measured |
+| [The search after the faster heal](search-after-the-faster-heal.md) | measured |
 | [What the fault search found in keys and leaders](search-keys-and-leaders.md) | measured |
 | [The fault search, on the design for radios](search-on-the-radio.md) | measured |
 | [What the search found in regrouping, merging and returning](search-regrouping.md) | measured |

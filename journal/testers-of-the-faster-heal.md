@@ -89,3 +89,9 @@ The first three are holes in those fixes, and **the rest are new with them.**
 - Two of three mixed rounds raised alarms about texts, on the build from before these fixes too. They were not traced.
 
 **Not run:** whether a late bundle carries sound from before a newcomer's seat; walk-ins who are vouched for again; tips through merges; and calls of over 14.
+
+## The last tester
+
+It had `298924f2`, and found no regression. Its two finds are [a leaver of whom guests are not told](bugs/guests-are-not-told-of-a-leaver.md), which is open, and [a revoked teammate's answer](bugs/counts-after-the-last-tester.md), which is mended. No tester has tried that mend.
+
+Its leads are on `b0ae8d40` too. A complete count reopens when its team is moved, and awaits somebody who had left before the order. And a leaver whose disk is two recoveries old is told *cut off* beside the live call, and is not back in 25 s, in 4 runs of 4.

@@ -112,6 +112,33 @@ fn a_key_that_outlives_its_view_is_caught() {
 }
 
 #[test]
+fn a_leaver_who_still_passed_for_present_reads_no_later_text_from_an_old_disk() {
+    let scenario = "
+        duration_s = 20
+        peers = 5
+        network = { delay_ms = 10, jitter_ms = 2 }
+        call = [{ name = 'ops', members = '0-4' }]
+        step = [
+            { at_s = 1.5, do = 'snapshot', who = 3 },
+            { at_s = 1.5, do = 'split', sides = ['0', '1-4'] },
+            { at_s = 1.55, do = 'leave', who = 3 },
+            { at_s = 2.3, do = 'text', who = 0 },
+            { at_s = 6, do = 'split', sides = ['0,3', '1-2,4'] },
+            { at_s = 6, do = 'restart', who = 3, disk = 'old' },
+            { at_s = 6, do = 'join', who = 3 },
+            { at_s = 9, do = 'regroup', who = 0 },
+            { at_s = 10, do = 'regroup', who = 3 },
+        ]";
+    let out = tempdir().unwrap();
+    let file = out.path().join("ops.toml");
+    fs::write(&file, scenario).unwrap();
+    let [file, out] = [&file, out.path()].map(|it| it.to_str().unwrap());
+    muster_known::issue("A leaver on an old disk can read a text", "though it had hung up", || {
+        Lab::start(&["sim", file, "--out", out]).ends_with(0);
+    });
+}
+
+#[test]
 fn an_alert_that_an_old_disk_revives_is_not_raised_again_and_again() {
     muster_known::issue("An old disk can repeat an alert", "changed its kind unnoticed", || {
         Lab::start(&["search", "--seed=30000281100763", "--max-peers=12"]).ends_with(0);

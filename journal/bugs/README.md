@@ -167,6 +167,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [Guests are not told of a leaver who is excluded after a recovery](guests-are-not-told-of-a-leaver.md) | open |
 | [A lapsed walk-in hears for a moment](lapsed-walk-in-hears-a-moment.md) | open |
 | [A guest who comes late lets the excluded back in](late-guest-lets-the-excluded-in.md) | open |
 | [Two deputies apart leave somebody on no channel](two-deputies-leave-somebody-on-no-channel.md) | open |
@@ -348,6 +349,7 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 
 | Entry | Status |
 | --- | --- |
+| [An old ticket finds a successor later than its test allowed](old-ticket-is-slow-after-a-regroup.md) | open |
 | [Channels of 50 and 60 who all talk had gaps on a few shared cores](gaps-on-few-cores.md) | partly fixed |
 | [The heal of 33/27 starves sixty talkers on six cores](heal-starves-sixty-on-six-cores.md) | partly fixed |
 | [The gap at a heal grew with the machine's load](costly-heal.md) | fixed |
@@ -397,10 +399,12 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [An order that all have acknowledged is never complete](count-stays-short.md) | open |
 | [A stay's proof comes too late, and a text is declined](late-proof-of-a-stay.md) | open |
 | [A reader who has restarted declines a text that is its own](restarted-reader-declines-a-text.md) | open |
+| [An alert that an old disk revives is raised again and again](revived-alert-is-raised-again.md) | open |
 | [A seated member on an old or empty disk is struck from a text](revived-stay-is-struck.md) | open |
 | [A text is late for a reader behind one bridge](text-is-late-behind-one-bridge.md) | open |
 | [The cancel of an alert does not follow a move](cancel-after-a-move.md) | partly fixed |
 | [An order's count is complete with its sender alone, or never with a recorder](counts-after-the-last-tester.md) | partly fixed |
+| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | partly fixed |
 | [A roll call missed those whom no view listed as dropped](roll-missed-whom-no-view-lists.md) | partly fixed |
 | [One sender had two standing alerts, and a roll call passed for ended](two-alerts-after-an-empty-disk.md) | partly fixed |
 | [The end of a shift swallowed an alert, or a request to stop](acts-during-the-end-of-a-shift.md) | fixed |
@@ -446,7 +450,6 @@ and the areas and statuses are model-labelled. Nothing here was found in the fie
 | [A late CAP Update ended its successor](late-update-ended-its-successor.md) | fixed |
 | [A CAP Update that came after its Cancel left its Alert standing](late-update-ended-nothing.md) | fixed |
 | [Somebody who had hung up was on every roll call as missing](leaver-listed-as-missing.md) | fixed |
-| [A leaver on an old disk read a later text](leaver-on-an-old-disk-read-a-text.md) | fixed |
 | [A leaver read a text from a frozen call](leaver-read-a-text-from-a-frozen-call.md) | fixed |
 | [The death of an order's sender filled the Wi-Fi](lost-sender-started-a-storm.md) | fixed |
 | [A cancel on one channel took another channel's alert off the map](map-cancels-another-alert.md) | fixed |

@@ -8,7 +8,7 @@ Area: messages. Status: partly fixed.
 - A named team that has only a recorder reads "not heard from", though it has the order. That is new with the mend for moved teams.
 - The board keeps the callsign of an alert's sender who has since been revoked.
 
-**Fix, for the first two.** A named team counts as broken up once nobody belongs there but the sender, recorders and gateways, unless the sender belongs there and somebody else has acknowledged in its call. Its former members are then waited for. The first form lacked that exception, and broke `an_order_is_counted_by_the_plan`. The second took any former member's answer, and a tester (a model) completed a team with that of one who had left before the order: see `somebody_who_had_left_a_team_before_the_order_does_not_complete_it`. And a team is silent only if nothing at all has answered for it.
+**Fix, for the first two.** A named team counts as broken up once nobody belongs there but the sender, recorders and gateways, unless the sender belongs there and somebody else has acknowledged in its call. Its former members are then waited for. The first form lacked that exception, and broke `an_order_is_counted_by_the_plan`. The second took any former member's answer, and a tester (a model) completed a team with that of one who had left before the order: see `somebody_who_had_left_a_team_before_the_order_does_not_complete_it`. And a team is silent only if nothing at all has answered for it. The third took a revoked teammate's, as the next tester found: see `a_revoked_teammates_answer_does_not_complete_a_moved_team`.
 
 Who belonged when the order was given is not kept. So where some of a team stay and answer, one who was moved off before getting the order is let off, as the manual says.
 

@@ -1,6 +1,6 @@
 # A leaver on an old disk read a later text
 
-Area: messages. Status: fixed.
+Area: messages. Status: partly fixed.
 
 **Found by** a tester (a model). It was a known issue of 0.8.0.
 
@@ -33,3 +33,10 @@ Area: messages. Status: fixed.
 **What no design can do.** A hang-up that the disk's own branch never recorded leaves no trace there. And the text does reach the leaver's device, which throws it away: an altered program could keep it, as it could claim an intact disk.
 
 Testers then found [a hole in it](recovery-proves-a-leavers-old-disk.md), now mended, and that [it costs more](restarted-reader-declines-a-text.md) than is said above.
+
+## Still open: a reader who passed for present
+
+[The search](../search-after-the-faster-heal.md) found it on seeds 95000281104713 and 95000281104992, and a tracer (a model) showed it once with real processes. A sender who is cut off takes members for present for over a second, and only readers who were not present must prove their stay.
+So one who hangs up in that time, returns on an old disk and regroups reads the text. With a text 2.5 s after the cut it does not. `b0ae8d40` leaked at every delay.
+
+The fix to try is to decline whenever the stay is unproved, which costs restarted readers more texts. `a_leaver_who_still_passed_for_present_reads_no_later_text_from_an_old_disk` is expected to fail.

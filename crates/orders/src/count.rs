@@ -77,7 +77,11 @@ impl Count {
             let is_named = !to.is_empty();
             let lines = || sheet.into_iter().flat_map(|it| &it.lines);
             let has_mate = belong.contains(&sender)
-                && lines().any(|it| *it.0 != sender && it.1.answer == Answer::Acknowledged);
+                && lines().any(|it| {
+                    *it.0 != sender
+                        && !revoked.contains(it.0)
+                        && it.1.answer == Answer::Acknowledged
+                });
             let is_broken_up = is_named && !has_mate && !belong.iter().any(|it| may_answer(&it));
             let belong = if is_broken_up { &(belong | former) } else { belong };
             // Whoever has been taken off is let off, unless the order waits for them.

@@ -147,6 +147,23 @@ fn somebody_who_had_left_a_team_before_the_order_does_not_complete_it() {
 }
 
 #[test]
+fn a_revoked_teammates_answer_does_not_complete_a_moved_team() {
+    let office = Office::new(&format!("{HEAD}Dan,N1,,\n"));
+    let [dee, dan] = ["D1", "N1"].map(|it| office.member(it));
+    let (mut post, [mut dans]) = start(&dee, [&dan]);
+    dee.ask(&["assign", "MED", "N1"]);
+    post.until("view", |it| it["members"][1].is_string());
+    dee.ask(&["order", "Go", "--to", "MED"]);
+    acknowledge(&dan, &mut dans);
+    count(&dee, |it| it["acknowledged"] == 2);
+    dee.ask(&["revoke", "N1"]);
+    dee.ask(&["assign", "DIV", "A1", "--only"]);
+    // A later order's count is made after this one's.
+    dee.ask(&["order", "Stay", "--to", "DIV"]);
+    assert_eq!(dee.ask(&["order"])["orders"][0]["count"]["complete"], false);
+}
+
+#[test]
 fn a_named_team_that_has_only_a_recorder_is_complete_once_that_has_the_order() {
     let office = Office::new(&format!("{HEAD}Rec,R1,REP,\n"));
     let [dee, rec] = ["D1", "R1"].map(|it| office.member(it));

@@ -39,13 +39,14 @@ fn a_stale_ticket_that_a_stranger_leads_to_a_successor_sends_no_audio_until_it_i
 
 #[test]
 fn a_stale_ticket_is_led_to_a_successor_soon() {
-    let is_in_time = |issuer| {
+    let heard_in_time = |issuer| {
         let (mut site, _) = join_after_a_regroup(0, issuer);
         site.advance(1_500);
-        hears(&mut site, 200)[1]
+        hears(&mut site, 200)
     };
-    assert!(is_in_time(1));
-    let is_in_time = is_in_time(0);
+    assert_eq!(heard_in_time(1), [true, true]);
+    let [is_heard, is_in_time] = heard_in_time(0);
+    assert!(!is_heard);
     muster_known::issue("An old ticket is slow after a regroup", "late", || {
         assert!(is_in_time, "late")
     });
