@@ -2,8 +2,8 @@
 
 Area: speed. Status: measured.
 
-Old is 0.8.0 with the two changes to the lab's measure that the new build has too, such as [this one](bugs/returner-told-to-stop-talking.md) (`038d27d6`). New is `fb7ae3c4`. The mends that followed it were not timed.
-**Two aims of six are met.** Cells are the median and range, and bold misses the aim.
+Old is 0.8.0 with the two changes to the lab's measure that the new build has too, such as [this one](bugs/returner-told-to-stop-talking.md) (`038d27d6`). That commit is not on the main line: it is `53cce0b4` with the lab's part of `96b1682d` and `ea276b27`. New is `fb7ae3c4`, unless another is named.
+**Two aims of six are met, and a third on a quiet machine.** Cells are the median and range, and bold misses the aim.
 
 | | Aim | Old | New |
 | --- | --- | --- | --- |
@@ -12,6 +12,7 @@ Old is 0.8.0 with the two changes to the lab's measure that the new build has to
 | p99 of the heals in `fleet_heal`, on four cores, ms | Half | 564 (552-583) | **439** (359-467) |
 | The same, beside other runs | Half | 647 (598-684) | **489** (393-692) |
 | The 33/27 heal on six cores: longest gap, ms, in six runs | None over 300 | 320 (160-540) | 80 (80-260) |
+| The same in twelve, on `298924f2` | None over 300 | 500 (240-2,720) | 80 (60-160) |
 | The same in twelve, on a starved machine | None over 300 | 1,210 (460-2,900) | **300** (140-660) |
 | [The fleet of 6,000](where-the-time-goes.md#the-fourth-table), p99, ms | 500, with promise 5 | 1,551 (1,189-1,916) | **973** (826-2,270), and it broke |
 | `busy_call`, p99, ms | No worse | 298 (248-336) | 259 (235-301) |
@@ -66,7 +67,21 @@ It took more from the old build in the first two turns, so only the third is a f
 | 2 | 259; 158 | **1,580, 920, 760, 1,400** | 140, 160, 320, 260 | 1,959, 1,458, 1,365, 1,831 | 592, 556, 692, 680 |
 | 3 | 80; 98 | **1,020, 860, 760,** 460 | **660**, 280, 140, 400 | 1,348, 1,477, 1,265, 1,090 | 1,158, 846, 583, 822 |
 
-Promise 5 broke in 11 runs of 12 before, and in 2 after. Six of the new build's gaps are over 300 ms. Twelve runs on a quiet host were not made.
+Promise 5 broke in 11 runs of 12 before, and in 2 after. Six of the new build's gaps are over 300 ms.
+
+## The same on a quiet machine
+
+New is `298924f2` here, and the seeds are from 64100. The cores waited 20 s in the old build's second turn, and under 3 otherwise. Each turn also played `leader_lost` twice.
+
+| ms | Old | New |
+| --- | --- | --- |
+| Longest gap, turn 1 | 400, 520, 240, 480 | 100, 80, 80, 100 |
+| Turn 2 | **640,** 380, **620, 620** | 80, 120, 80, 80 |
+| Turn 3 | **620, 2,720,** 300, 300 | 80, 80, 160, 60 |
+| The heal's waits, p99 | 734-1,296 | 381-603 |
+| `leader_lost`, p99 | 309, 316, 271, 317, 290, 483 | 301, 327, 254, 315, 324, 313 |
+
+Promise 5 broke in five runs before, and in none after. The hint below that `leader_lost` is worse did not repeat.
 
 ## A busy call
 
