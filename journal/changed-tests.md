@@ -1375,3 +1375,10 @@ A model read every test, story and rule of the checker that was changed since `5
 | `lab_dropped_follow_a_closing` | 6 | 5 | **Accepted.** Only `time`. The parent has that gap, and [a mend was tried](bugs/false-cap-at-the-only-bridge.md) |
 | `left_call_gains_a_companion` | 27 beyond its marks, none on safety | 41, and 11 on `integrity` | **Refused as it stood.** In those that were read, such as 7329, peer 1's text counts "0 of 8" within a second of its writing, where the checker expects 10. That was not traced, and safety is never marked. "Beyond its marks" is by a script that only approximates them |
 | `dishes` | | | Not checked: 200 seeds take hours |
+
+## With the faster heal
+
+The verdicts are in [their own entry](judging-the-faster-heal.md), and the later ones [with the search](search-after-the-faster-heal.md#changed-tests-judged-by-reading) and [the old ticket](bugs/old-ticket-is-slow-after-a-regroup.md).
+The checker of texts was found too loose, and is still so.
+
+**Nobody has judged** the rewording of M106, which now lets [a roll call sound on a muted channel](bugs/muted-channel-sounds-texts.md) and so promises less quiet, nor the edits to tests that came with the last mends of guests' tips and of stays.
